@@ -16,7 +16,7 @@ A term that was never confirmed is no fork, so one history is still ordered by i
 
 **Considered.** Raising a gap above the hosts' gap files misses a restore of whole machines. Ranking gaps by the clock lets a clone win. Votes alone would let given-up keepers outvote the one that is left.
 
-**Left.** If all machines go back whole, with etcd and the cluster's folder, no gap is made. A disk of the abandoned branch that has seen over 32 more elections cannot be compared. It loses to a quorum that has not restarted since it was level, but wins after a full restart: it then looks like the one survivor of a single history. A snapshot of all machines with their memory forks within one term, which the terms do not show.
+**Left.** If all machines go back whole, with etcd and the cluster's folder, no gap is made. A disk of the abandoned branch that has seen over 32 more elections cannot be compared. It loses to a quorum that has not restarted since it was level, but wins after a full restart: it then looks like the one survivor of a single history. A snapshot of all machines with their memory forks within one term, which the terms do not show. [Sequence numbers now show both](bug-fork-within-a-term.md), and [etcd counts for less](bug-later-machine-snapshot-undoes-rollback.md).
 
 **Tests.** The cases `later-backup-undoes-restored-cluster`, `given-up-disk-undoes-restored-cluster`, `snapshot-restore-undone-by-one-backup`, `rollback-with-etcd-undone-by-one-backup` and `snapshot-clone-overwrites-catalogue`; `src/catalog/descent_test.cpp`.
 

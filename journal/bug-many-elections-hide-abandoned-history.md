@@ -19,5 +19,6 @@ fix.
 unnoticed, a later backup of the same history no longer wins.
 
 **Gaps.** The rule needs a record in etcd, and a keeper that knows it is a copy: a machine snapshot that looks
-sound still wins. `is_ours` in `keeper_feed.cpp` still takes a forgotten term for its own; it is unchanged, since
-a keeper that was only down for many elections must rejoin.
+sound is told by [its sequence numbers](bug-fork-within-a-term.md). `is_ours` in `keeper_feed.cpp` takes a
+forgotten term for its own, which does no harm: a leader appends only to a stamp of its own term or the one
+before, so such a keeper is sent the whole catalogue either way.

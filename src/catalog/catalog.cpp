@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "catalog/absent_members.h"
 #include "catalog/boot_clock.h"
+#include "catalog/descent.h"
 #include "catalog/keeper.h"
 #include "catalog/keeper_feed.h"
 #include "catalog/moved_members.h"
@@ -87,7 +88,7 @@ class LeaderTerm final : public Catalog::Term {
  private:
   uint64_t write_locked(const Catalog::Records& changes, Charge charge) {
     const uint64_t bytes_before = store_.wire_bytes();
-    const Stamp next{epoch_, head_.sequence + 1};
+    const Stamp next{epoch_, next_sequence(head_.sequence, unix_ms())};
     if (!holds()) fail(Fault::kStale, "this node no longer leads");
     try {
       store_.write(head_, next, changes, charge);
@@ -166,7 +167,8 @@ class LeaderTerm final : public Catalog::Term {
 struct Catalog::State {
   explicit State(Options options)
       : keeper(std::make_shared<Keeper>(options.folder, options.self,
-                                        gap_file(*options.cluster(), options.self))),
+                                        gap_file(*options.cluster(), options.self),
+                                        sequence_file(*options.cluster(), options.self))),
         shared(std::make_shared<Shared>(std::move(options))) {
     if (const Founding founding = keeper->founding(); founding == served()) joined = founding;
   }

@@ -9,6 +9,7 @@ namespace prefixsort {
 namespace {
 
 constexpr int kTermsKept = 32;
+constexpr uint64_t kSequencesPerSecond = uint64_t{1} << 20;
 
 CatalogState state_of(const keeper::Answer& answer) {
   return {to_stamp(answer.stamp()), parse_config(answer.config())};
@@ -29,18 +30,34 @@ bool has_given_up(const keeper::Config& config, const CatalogState& state) {
   return is_given_up(config, state.stamp, state.config.SerializeAsString());
 }
 
-bool descends_from(const keeper::Config& config, const CatalogState& state) {
-  return has_last_term_of(config, state.config) && !has_given_up(config, state);
+// The sequence after which the history of `config` left this epoch, or a later one if it has forgotten.
+uint64_t end_of(const keeper::Config& config, uint64_t epoch) {
+  for (const keeper::Term& term : config.terms())
+    if (term.first().epoch() > epoch) return term.first().sequence() - 1;
+  return UINT64_MAX;
 }
 
-// A leader writes again only once its first write is confirmed, so every later one has its term.
-bool lacks_confirmed_term(const keeper::Config& config, const CatalogState& state) {
+bool descends_from(const keeper::Config& config, const CatalogState& state) {
+  return has_last_term_of(config, state.config) && !has_given_up(config, state) &&
+         state.stamp.sequence <= end_of(config, state.stamp.epoch);
+}
+
+// A leader writes again only once its last write is confirmed, so a later one lacks one write at most.
+bool lacks_confirmed_write(const keeper::Config& config, const CatalogState& state) {
   uint64_t last_sequence = state.stamp.sequence;
   for (const keeper::Term& term : std::views::reverse(state.config.terms())) {
-    if (last_sequence > term.first().sequence()) return !has_term(config, term);
+    if (last_sequence > term.first().sequence()) {
+      const uint64_t end = end_of(config, term.first().epoch());
+      return !has_term(config, term) ||
+             (last_sequence > end && (last_sequence - end) % kSequencesPerSecond != 1);
+    }
     last_sequence = term.first().sequence() - 1;
   }
   return false;
+}
+
+bool has_parted(const keeper::Config& config, const CatalogState& state) {
+  return has_given_up(config, state) || lacks_confirmed_write(config, state);
 }
 
 // Whether `config` has every gap of `other`, and then more.
@@ -57,28 +74,66 @@ struct Branch {
   NodeSet witnesses{};  // the sound ones, or all if every keeper is a copy
   bool has_etcd = false;
 
+  // One machine has a member of etcd, which may be the one that is read, or may have led the others.
+  bool is_backed_by_etcd() const { return has_etcd && witnesses.size() > 1; }
   bool can_write() const { return is_write_quorum(tip.config, witnesses); }
   bool outnumbers(const Branch& other) const {
     return witnesses.size() > other.witnesses.size() && !other.can_write();
   }
 };
 
+// Of the keepers that `higher` does not descend from, those of one history.
+Branch find_lower(const keeper::Config& higher, const KeeperAnswers& answers, keeper::Standing believed) {
+  std::map<NodeId, CatalogState> others;
+  for (const auto& [node, answer] : answers) {
+    const CatalogState state = state_of(answer);
+    if (answer.standing() == believed && state.config.founding() != 0 && !descends_from(higher, state))
+      others.emplace(node, state);
+  }
+  if (others.empty()) return {};
+  const auto weight = [&](const CatalogState& one) { return std::pair(has_parted(higher, one), one.stamp); };
+  Branch lower{std::ranges::max(std::views::values(others), {}, weight)};
+  for (const auto& [node, state] : others)
+    if (descends_from(lower.tip.config, state)) lower.keepers.insert(node);
+  lower.witnesses = lower.keepers;
+  return lower;
+}
+
 enum class Verdict { kHigher, kLower, kUnclear };
 
-// etcd is emptied by a restore and is not part of a data disk, so it is the best witness of what is in use.
+// Writes that were never confirmed are no fork, even if several keepers have one each.
+bool is_fork(const Branch& higher, const Branch& lower, const KeeperAnswers& answers) {
+  NodeSet in_last_term;
+  for (const NodeId node : lower.witnesses) {
+    const CatalogState state = state_of(answers.at(node));
+    if (has_parted(higher.tip.config, state)) return true;
+    if (state.stamp.epoch == lower.tip.stamp.epoch) in_last_term.insert(node);
+  }
+  return is_write_quorum(lower.tip.config, in_last_term);
+}
+
+// Whether the higher branch was written without any of the lower one's witnesses, or could have been.
+bool can_do_without(const Branch& higher, const Branch& lower) {
+  NodeSet rest = members_of(higher.tip.config);
+  std::erase_if(rest, [&](NodeId node) { return lower.witnesses.contains(node); });
+  return is_write_quorum(higher.tip.config, rest);
+}
+
+// etcd is emptied by a restore and is not part of a data disk, so it is a good witness of what is in use. But
+// with one keeper, it may be no more than one machine's snapshot.
 Verdict judge(const Branch& higher, const Branch& lower, const KeeperAnswers& answers) {
-  const bool is_fork =
-      lower.can_write() || std::ranges::any_of(lower.witnesses, [&](NodeId node) {
-        const CatalogState state = state_of(answers.at(node));
-        return has_given_up(higher.tip.config, state) || lacks_confirmed_term(higher.tip.config, state);
-      });
-  if (!is_fork || higher.has_etcd) return Verdict::kHigher;
+  if (!is_fork(higher, lower, answers) || higher.is_backed_by_etcd()) return Verdict::kHigher;
+  const bool is_of_these_hosts =
+      std::ranges::any_of(higher.witnesses, [&](NodeId node) { return !answers.at(node).has_foreign_gap(); });
   // A leader on these very hosts chose to go on without the others.
-  if (has_further_gap(higher.tip.config, lower.tip.config) &&
-      std::ranges::any_of(higher.witnesses, [&](NodeId node) { return !answers.at(node).has_foreign_gap(); }))
-    return lower.has_etcd ? Verdict::kUnclear : Verdict::kHigher;
-  if (lower.has_etcd || lower.outnumbers(higher)) return Verdict::kLower;
-  return higher.outnumbers(lower) ? Verdict::kHigher : Verdict::kUnclear;
+  if (has_further_gap(higher.tip.config, lower.tip.config) && (is_of_these_hosts || higher.has_etcd)) {
+    const bool may_be_one_machine = lower.outnumbers(higher) && !can_do_without(higher, lower);
+    return lower.has_etcd || (higher.has_etcd && may_be_one_machine) ? Verdict::kUnclear : Verdict::kHigher;
+  }
+  if (lower.is_backed_by_etcd() || (lower.has_etcd && !is_of_these_hosts) || lower.outnumbers(higher))
+    return Verdict::kLower;
+  // A lower branch is overwritten and not kept, so etcd's word for it is enough to wait.
+  return higher.outnumbers(lower) && !lower.has_etcd ? Verdict::kHigher : Verdict::kUnclear;
 }
 
 // Terms that reach back too little cannot show a fork. But keepers that have not restarted since they were
@@ -128,6 +183,11 @@ bool has_sound_keeper(const KeeperAnswers& answers) {
                              [](const auto& entry) { return entry.second.standing() == keeper::SOUND; });
 }
 
+uint64_t next_sequence(uint64_t last, int64_t unix_ms) {
+  const auto now = static_cast<uint64_t>(std::max<int64_t>(0, unix_ms / 1000));
+  return std::max(last + 1, (now * kSequencesPerSecond) + ((last + 1) % kSequencesPerSecond));
+}
+
 void add_gap(keeper::Config& config, Stamp after, uint64_t epoch) {
   keeper::Gap& gap = *config.add_gaps();
   set_stamp(gap.mutable_after(), after);
@@ -145,13 +205,14 @@ bool has_last_term_of(const keeper::Config& config, const keeper::Config& other)
   return other.terms().empty() || has_term(config, *other.terms().rbegin());
 }
 
-Sifted discount_other_histories(KeeperAnswers& answers, const CatalogState& in_etcd) {
+Sifted discount_other_histories(KeeperAnswers& answers, CatalogState in_etcd) {
   const keeper::Standing believed = has_sound_keeper(answers) ? keeper::SOUND : keeper::DOUBTFUL;
   Sifted sifted;
   while (!answers.empty()) {
-    Branch higher{state_of(newest_of(answers).second)};
-    if (higher.tip.config.founding() == 0 || in_etcd.stamp > higher.tip.stamp) break;
     const NodeId newest = newest_of(answers).first;
+    const CatalogState of_newest = state_of(answers.at(newest));
+    Branch higher{in_etcd.stamp > of_newest.stamp ? in_etcd : of_newest};
+    if (of_newest.config.founding() == 0 || higher.tip.config.founding() == 0) break;
     const NodeSet behind = out_of_reach_of(answers.at(newest), answers, in_etcd);
     if (is_unseen(higher.tip.config, answers, in_etcd) ||
         (!behind.empty() && is_write_quorum(in_etcd.config, behind))) {
@@ -163,16 +224,7 @@ Sifted discount_other_histories(KeeperAnswers& answers, const CatalogState& in_e
       sifted.undecided = Fork{{newest}, behind};
       break;
     }
-    Branch lower{};
-    for (const auto& [node, answer] : answers) {
-      const CatalogState state = state_of(answer);
-      if (answer.standing() != believed || state.config.founding() == 0 ||
-          descends_from(higher.tip.config, state))
-        continue;
-      lower.keepers.insert(node);
-      lower.witnesses.insert(node);
-      if (state.stamp > lower.tip.stamp) lower.tip = state;
-    }
+    Branch lower = find_lower(higher.tip.config, answers, believed);
     if (lower.witnesses.empty()) break;
     const auto is_on_higher = [&](const CatalogState& state) {
       return state.config.founding() != 0 && descends_from(higher.tip.config, state) &&
@@ -186,11 +238,14 @@ Sifted discount_other_histories(KeeperAnswers& answers, const CatalogState& in_e
     higher.has_etcd = is_on_higher(in_etcd);
     lower.has_etcd = in_etcd.config.founding() != 0 && !descends_from(higher.tip.config, in_etcd);
 
-    const Verdict verdict = higher.keepers.empty() ? Verdict::kHigher : judge(higher, lower, answers);
+    const bool is_held = higher.has_etcd || !higher.keepers.empty();
+    const Verdict verdict = is_held ? judge(higher, lower, answers) : Verdict::kHigher;
     if (verdict == Verdict::kUnclear) sifted.undecided = Fork{higher.keepers, lower.keepers};
     if (verdict != Verdict::kLower) break;
     sifted.has_discounted = true;
     for (const NodeId node : higher.keepers) count_as_emptied(answers.at(node));
+    if (higher.has_etcd) in_etcd = {};
+    sifted.has_discounted_etcd |= higher.has_etcd;
   }
   return sifted;
 }

@@ -80,8 +80,50 @@ TEST(Descent, AnAbandonedHistoryLosesWithOrWithoutGaps) {
     const CatalogState live = elect(start, used);
     const CatalogState other = elect(start, abandoned);
     EXPECT_EQ(taken(sound_keepers({other, live, live, live})), used);
-    EXPECT_EQ(taken(sound_keepers({other, other, other, live}), live), used);
+    EXPECT_EQ(taken(sound_keepers({other, other, live, live}), live), used);
     EXPECT_EQ(taken(sound_keepers({other, other, live, live})), 0);
+  }
+}
+
+TEST(Descent, OneMachineWithItsEtcdMemberDoesNotOutweighTheRest) {
+  const CatalogState start = founded();
+  const CatalogState low = elect(start, 2);
+  const CatalogState high = elect(start, 7);
+  EXPECT_EQ(taken(sound_keepers({high, low, low, low}), high), 2);
+  EXPECT_EQ(taken(sound_keepers({high, low}), high), 0);
+  EXPECT_EQ(taken(sound_keepers({low, high, high, high}), low), 0);
+  EXPECT_EQ(taken(sound_keepers({elect(start, 1500), low, low, low}), elect(start, 1500)), 0);
+  for (const CatalogState& beside_etcd : {high, low}) {
+    KeeperAnswers answers = sound_keepers({beside_etcd, low, low, low});
+    EXPECT_TRUE(discount_other_histories(answers, elect(high, 8)).has_discounted_etcd);
+  }
+}
+
+CatalogState write_at(CatalogState state, int64_t day, int writes) {
+  while (writes-- > 0) state.stamp.sequence = next_sequence(state.stamp.sequence, day * 86'400'000);
+  return state;
+}
+
+TEST(Descent, AForkWithinOneTermShowsHoweverManyElectionsFollow) {
+  const CatalogState monday = write_at(founded(), 1, 5);
+  const CatalogState live = write_at(monday, 3, 2);
+  CatalogState other = write_at(monday, 2, 500);
+  EXPECT_GT(live.stamp, other.stamp);
+  for (uint64_t epoch = 2; epoch < 100; ++epoch) {
+    other = elect(other, epoch);
+    EXPECT_EQ(taken(sound_keepers({other, live, live, live}), other), 1);
+    EXPECT_EQ(taken(sound_keepers({other, live, live}), other), 1);
+  }
+}
+
+TEST(Descent, WritesThatWereNeverConfirmedAreNoHistoryWhateverTheClocksSay) {
+  const CatalogState start = write_at(founded(), 5, 5);
+  for (const int64_t day : {1, 5, 900}) {
+    const CatalogState live = elect(start, 3);
+    const CatalogState unconfirmed = write_at(start, day, 1);
+    EXPECT_GT(unconfirmed.stamp, start.stamp);
+    EXPECT_EQ(taken(sound_keepers({live, unconfirmed, elect(start, 2, 0)})), 3);
+    EXPECT_EQ(taken(sound_keepers({live, unconfirmed}), live), 3);
   }
 }
 

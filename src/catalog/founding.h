@@ -24,6 +24,8 @@ Path founding_file(const Path& data_folder);
 Path served_file(const ClusterFile& cluster);
 // Likewise has the epoch of the last gap that this node's keeper has stored.
 Path gap_file(const ClusterFile& cluster, NodeId node);
+// And the sequence number of its last write.
+Path sequence_file(const ClusterFile& cluster, NodeId node);
 // kNoFounding if the file is missing or damaged.
 Founding read_founding(const Path& file);
 

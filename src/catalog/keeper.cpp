@@ -27,9 +27,10 @@ uint64_t random_incarnation() {
 
 }  // namespace
 
-Keeper::Keeper(Path folder, NodeId self, Path gap_file)
+Keeper::Keeper(Path folder, NodeId self, Path gap_file, Path sequence_file)
     : folder_(std::move(folder)),
       gap_file_(std::move(gap_file)),
+      sequence_file_(std::move(sequence_file)),
       first_incarnation_(random_incarnation()),
       watch_(self, boot_ms()) {}
 
@@ -38,7 +39,11 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   if (!loaded_) load();
   keeper::Answer answer;
   answer.set_accepted(act(request, answer));
-  if (answer.accepted() && (request.has_append() || request.install().last())) note_last_gap();
+  if (answer.accepted() && (request.has_append() || request.install().last())) {
+    note_last_gap();
+    note_last_write();
+  }
+  answer.set_has_gone_back(has_gone_back_);
   answer.set_promised_epoch(promised_epoch());
   answer.set_standing(standing_);
   set_stamp(answer.mutable_stamp(), stamp());
@@ -111,6 +116,20 @@ void Keeper::note_last_gap() {
   }
 }
 
+// Not synced, so that writes wait no longer. A note that is old or torn only says less.
+void Keeper::note_last_write() {
+  has_gone_back_ = false;
+  if (sequence_file_.empty()) return;
+  try {
+    const File file =
+        exists(sequence_file_) ? File::open_for_writing(sequence_file_) : File::create(sequence_file_, 0644);
+    file.write_at(0, number_file_text(stamp().sequence));
+  } catch (const std::exception& error) {
+    log("sequence_not_noted", "{}", error.what());
+    sequence_file_.clear();
+  }
+}
+
 uint64_t Keeper::last_gap_epoch() const {
   const keeper::Config config = parse_config(log_ ? log_->config() : "");
   return config.gaps().empty() ? 0 : config.gaps().rbegin()->epoch();
@@ -123,8 +142,10 @@ void Keeper::load() {
   if (!gap_file_.empty()) noted_gap_ = read_number_file(gap_file_).value_or(0);
   if (std::filesystem::exists(folder_ / kLogName)) {
     log_ = RecordLog::open(folder_ / kLogName);
-    const bool has_gone_back = stamp().epoch < noted_gap_;
-    standing_ = log_->is_intact() && promise && !has_gone_back ? keeper::SOUND : keeper::DOUBTFUL;
+    has_gone_back_ =
+        !sequence_file_.empty() && stamp().sequence < read_number_file(sequence_file_).value_or(0);
+    const bool is_before_gap = stamp().epoch < noted_gap_;
+    standing_ = log_->is_intact() && promise && !is_before_gap ? keeper::SOUND : keeper::DOUBTFUL;
     if (const Founding named = parse_config(log_->config()).founding(); named != kNoFounding)
       founding_ = named;
   }

@@ -14,8 +14,8 @@ namespace prefixsort {
 // latest leader that it has heard of. It also knows which founding the whole data folder belongs to.
 class Keeper {
  public:
-  // `gap_file` lies on another disk, and so shows if this one goes back to before the last gap.
-  explicit Keeper(Path folder, NodeId self = 0, Path gap_file = {});
+  // The two files lie on another disk, and so show if this one goes back to before the last gap or write.
+  explicit Keeper(Path folder, NodeId self = 0, Path gap_file = {}, Path sequence_file = {});
   static Reserve reserve_of(const Path& folder) { return Reserve(folder / "reserve"); }
 
   // Whatever it accepts is synced before it returns. Thread-safe.
@@ -39,6 +39,7 @@ class Keeper {
   bool install(const keeper::Request::Install& request);
   void keep_later_records(const std::string& config_bytes);
   void note_last_gap();
+  void note_last_write();
   uint64_t last_gap_epoch() const;
   void write_founding(Founding founding);
   void write_promise(uint64_t epoch);
@@ -50,6 +51,8 @@ class Keeper {
   Path folder_;
   Path gap_file_;
   uint64_t noted_gap_ = 0;
+  Path sequence_file_;
+  bool has_gone_back_ = false;
   Path kept_folder_ = folder_.parent_path() / "later-records";
   Reserve reserve_ = reserve_of(folder_);
   std::atomic<Founding> founding_ = read_founding(founding_file(folder_.parent_path()));

@@ -24,6 +24,7 @@ constexpr milliseconds kGrace{50};
 // An answer that came after a report's last write would be in no record. See leader/closing.h.
 constexpr milliseconds kBookkeepingGrace{250};
 constexpr int64_t kOutOfReachMs = 10000;
+constexpr int64_t kExcusedMs = 25000;  // two calls that time out
 constexpr size_t kRecentBytes = size_t{1} << 20;
 constexpr size_t kRecentWrites = 256;
 constexpr size_t kPageBytes = size_t{256} << 10;
@@ -180,19 +181,32 @@ void KeeperFeed::follow(NodeId keeper) {
       step(keeper, known);
     } catch (const std::exception& error) {
       known = false;
-      std::unique_lock lock(mutex_);
-      Follower& follower = followers_.at(keeper);
-      if (!std::exchange(follower.failed, true)) {
-        ++failures_;
-        if (lease_.holds()) log("keeper_behind", "{}", error.what());
-      }
-      follower.stamp.reset();
-      follower.answers = false;
-      changed_.notify_all();
-      changed_.wait_for(lock, kRetryGap, [&] { return !lease_.holds(); });
+      note_failure(keeper, error);
     }
     check_quorum_in_reach();
   }
+}
+
+// A keeper that is on record as out cannot help to replace this leader. So one that is there is not blamed
+// for a lost call, as on a connection that a healed cut has left in TCP's backoff.
+void KeeperFeed::note_failure(NodeId keeper, const std::exception& error) {
+  const auto* own = dynamic_cast<const Error*>(&error);
+  std::unique_lock lock(mutex_);
+  Follower& follower = followers_.at(keeper);
+  follower.stamp.reset();
+  follower.answers = false;
+  changed_.notify_all();
+  const bool may_be_excused = !follower.failed && own != nullptr && own->fault() == Fault::kUnreachable &&
+                              steady_ms() - follower.progress_ms < kExcusedMs;
+  lock.unlock();
+  const bool is_excused = may_be_excused && group_.is_there(keeper);
+  lock.lock();
+  if (!is_excused && !std::exchange(follower.failed, true)) {
+    ++failures_;
+    if (lease_.holds()) log("keeper_behind", "{}", error.what());
+    changed_.notify_all();
+  }
+  changed_.wait_for(lock, kRetryGap, [&] { return !lease_.holds(); });
 }
 
 // Sends the keeper the one thing that it needs next. `known` says whether its last answer still stands.

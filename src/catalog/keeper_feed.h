@@ -52,6 +52,7 @@ class KeeperFeed {
 
   void start_followers();
   void follow(NodeId keeper);
+  void note_failure(NodeId keeper, const std::exception& error);
   void step(NodeId keeper, bool& known);
   keeper::Request new_request() const;
   keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {});

@@ -5,9 +5,10 @@
 namespace prefixsort {
 namespace {
 
-constexpr int64_t kAskMs = 10000;
-constexpr size_t kSlowestBytesPerMs = 50;
 constexpr int64_t kAskAllMs = 3000;
+// A poll takes the spare connection only once an earlier one is overdue. See net/spare_lane.h.
+constexpr int64_t kPollMs = 750;
+constexpr int kPolls = 3;
 constexpr int64_t kGraceMs = 50;
 constexpr std::chrono::milliseconds kLeaseCheckGap{25};
 
@@ -33,7 +34,7 @@ std::string KeeperGroup::name(NodeId keeper) const {
 keeper::Answer KeeperGroup::ask(NodeId keeper, const keeper::Request& request, Charge charge) const {
   const auto round = std::make_shared<Round>(1);
   std::string bytes = request.SerializeAsString();
-  const int64_t timeout_ms = kAskMs + static_cast<int64_t>(bytes.size() / kSlowestBytesPerMs);
+  const int64_t timeout_ms = Catalog::time_limit_ms(bytes.size());
   send(keeper, std::move(bytes), charge, round);
   wait(*round, timeout_ms, [](const KeeperAnswers&) { return false; });
   const std::scoped_lock lock(round->mutex);
@@ -50,6 +51,19 @@ KeeperAnswers KeeperGroup::ask_all(const NodeSet& keepers, const keeper::Request
   if (!round->disk_failure.empty() && !enough(round->answers))
     fail(Fault::kDisk, "too few of the catalogue's keepers can write: {}", round->disk_failure);
   return round->answers;
+}
+
+bool KeeperGroup::is_there(NodeId keeper) const {
+  keeper::Request request;
+  request.mutable_poll();
+  for (int poll = 0; poll < kPolls; ++poll) {
+    const auto round = std::make_shared<Round>(1);
+    send(keeper, request.SerializeAsString(), {}, round);
+    wait(*round, kPollMs, [](const KeeperAnswers&) { return false; });
+    const std::scoped_lock lock(round->mutex);
+    if (!round->answers.empty()) return true;
+  }
+  return false;
 }
 
 void KeeperGroup::send(NodeId keeper, std::string request, Charge charge,

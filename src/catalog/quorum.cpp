@@ -115,7 +115,8 @@ keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& 
 }
 
 Doubt find_doubt(const keeper::Config& config, const KeeperAnswers& answers) {
-  const Witnesses witnesses(answers);
+  Witnesses witnesses(answers);
+  std::erase_if(witnesses.sound, [&](NodeId node) { return answers.at(node).has_gone_back(); });
   for (const keeper::Rule& rule : config.rules()) {
     const size_t size = rule.keepers_size();
     if (rule.required().empty() ? count_among(rule.keepers(), witnesses.sound) + majority_of(size) > size

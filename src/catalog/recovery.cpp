@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "catalog/descent.h"
@@ -65,6 +66,15 @@ std::string names_of(const KeeperGroup& keepers, const NodeSet& nodes) {
     for (auto& [node, answer] : answers) answer.add_lost(keeper);
   }
   const std::string names = names_of(keepers, absent);
+  if (!absent.empty() && !keepers.is_in_file(*absent.rbegin())) {
+    fail(Fault::kUnreachable,
+         "the catalogue's latest records may be on {}, but the cluster file lacks {}. If that file is out of "
+         "date, "
+         "run `prefixsort cluster sync`. After a move, give each missing node an address with `prefixsort "
+         "cluster "
+         "add`, even if it is gone for good",
+         names, keepers.name(*absent.rbegin()));
+  }
   const bool is_one = absent.size() == 1;
   fail(Fault::kUnreachable, "the catalogue's latest records may be on {}: start {}{}", names,
        is_one ? "it, even with an empty disk" : "them, even with empty disks",
@@ -80,7 +90,7 @@ std::string names_of(const KeeperGroup& keepers, const NodeSet& nodes) {
        "use: "
        "start any keepers that are down. Or else stop the nodes whose history was abandoned, move their data "
        "and etcd folders away, and start them again",
-       names_of(keepers, fork.higher), names_of(keepers, fork.lower));
+       fork.higher.empty() ? "etcd" : names_of(keepers, fork.higher), names_of(keepers, fork.lower));
 }
 
 // Copies cannot know who became a keeper after the backup, so the cluster file's keepers need a quorum too.
@@ -102,10 +112,9 @@ void require_consent(const KeeperGroup& keepers, const keeper::Config& config, c
          describe_refusal(names_of(keepers, doubt.forgetful), names_of(keepers, doubt.lost)));
 }
 
-// A keeper of another founding counts as absent.
+// A keeper of another founding counts as absent. Empties `in_etcd` if that is of an abandoned history.
 KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
-                              const CatalogState& in_etcd, const keeper::Config& in_file,
-                              KnownConfig& known) {
+                              CatalogState& in_etcd, const keeper::Config& in_file, KnownConfig& known) {
   Sifted sifted;
   const auto without_strangers = [&](KeeperAnswers answers) {
     std::erase_if(answers,
@@ -126,6 +135,10 @@ KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request&
     all = keepers.ask_all(members, request, is_enough);
     answers = without_strangers(all);
     if (sifted.undecided) fail_for_fork(keepers, *sifted.undecided);
+    if (sifted.has_discounted_etcd) {
+      in_etcd = {};
+      known = {in_file, {}};
+    }
     known.has_other_history |= sifted.has_discounted;
   } while (known.learn(answers));
   if (is_enough(answers)) {
@@ -163,20 +176,44 @@ FoundingToLead find_founding(const KeeperGroup& keepers, const ClusterFile& clus
   return {founding, epoch, answers};
 }
 
+bool has_served(const ClusterFile& cluster, const KeeperAnswers& answers) {
+  return read_founding(served_file(cluster)) != kNoFounding ||
+         std::ranges::any_of(answers, [](const auto& entry) {
+           return entry.second.served() != kNoFounding || entry.second.founding() != kNoFounding;
+         });
+}
+
+// All keepers of a backup may have been replaced since. Only copies count: any former keeper has old records.
+KeeperAnswers find_restored_keepers(const KeeperGroup& keepers, const ClusterFile& cluster,
+                                    Founding founding) {
+  NodeSet nodes;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) nodes.insert(node);
+  KeeperAnswers copies = keepers.ask_all(nodes, {}, [](const KeeperAnswers&) { return false; });
+  std::erase_if(copies, [&](const auto& entry) {
+    return entry.second.standing() != keeper::DOUBTFUL || !may_join(entry.second.founding(), founding);
+  });
+  if (copies.empty()) return {};
+  // A single one may only be damaged.
+  const auto restored = std::views::keys(copies);
+  const keeper::Config config = parse_config(newest_of(copies).second.config());
+  return is_write_quorum(config, {restored.begin(), restored.end()}) ? copies : KeeperAnswers();
+}
+
 // Disks that are not mounted look like those of a new cluster.
 void require_new_cluster(const KeeperGroup& keepers, const ClusterFile& cluster,
                          const KeeperAnswers& answers) {
-  const bool has_served =
-      read_founding(served_file(cluster)) != kNoFounding ||
-      std::ranges::any_of(answers, [](const auto& entry) {
-        return entry.second.served() != kNoFounding || entry.second.founding() != kNoFounding;
-      });
-  if (!has_served) return;
+  if (!has_served(cluster, answers)) return;
   fail(Fault::kUnreachable,
        "this cluster has served, but its catalogue is neither in etcd nor on {}: mount or restore their data "
        "folders, "
        "and restart them. To begin again with no tables, empty all data folders and delete {} on every host",
        names_of(keepers, {cluster.keepers.begin(), cluster.keepers.end()}), served_file(cluster).string());
+}
+
+bool may_pass_over_writes(const KnownConfig& known, const KeeperAnswers& answers) {
+  for (const auto& [node, answer] : answers)
+    if (std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !answers.contains(lost); })) return true;
+  return !known.age.is_named || known.has_other_history || !is_sure_of_last_write(known.config, answers);
 }
 
 RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Request request, Stamp stamp) {
@@ -198,17 +235,22 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   const Founding etcd_founding =
       etcd_epoch == 0 ? kNoFounding : std::max(parse_config(etcd_config).founding(), kUnnamedFounding);
   auto [founding, epoch, first_answers] = find_founding(keepers, cluster, own, etcd_founding);
-  const bool is_own_etcd = !in_etcd.is_damaged && may_join(etcd_founding, founding);
-  const Age etcd_age = is_own_etcd ? Age(in_etcd.head, etcd_config) : Age();
+  bool is_own_etcd = !in_etcd.is_damaged && may_join(etcd_founding, founding);
+  Age etcd_age = is_own_etcd ? Age(in_etcd.head, etcd_config) : Age();
   const keeper::Config in_file = majority_config(cluster.keepers);
   KnownConfig known{in_file, {}};
   known.learn(etcd_age, etcd_config);
 
   keeper::Request request;
   request.set_founding(founding);
-  const CatalogState of_etcd{etcd_age.stamp, parse_config(is_own_etcd ? etcd_config : "")};
+  CatalogState of_etcd{etcd_age.stamp, parse_config(is_own_etcd ? etcd_config : "")};
   const auto ask = [&] { return ask_read_quorum(keepers, request, of_etcd, in_file, known); };
-  const KeeperAnswers asked = ask();
+  KeeperAnswers asked = ask();
+  if (known.age.stamp.epoch == 0 && has_served(cluster, asked) &&
+      known.learn(find_restored_keepers(keepers, cluster, founding)))
+    asked = ask();
+  is_own_etcd = is_own_etcd && of_etcd.stamp == etcd_age.stamp;
+  if (!is_own_etcd) etcd_age = {};
   const bool is_new = known.age.stamp.epoch == 0;
   if (is_new) {
     // A host's note may have been deleted since, and a new catalogue must not take the founding that it
@@ -218,12 +260,8 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   }
   // Disks that were restored, cloned or moved block by block look sound. Only the new etcd shows it.
   const bool is_new_etcd = !in_etcd.is_damaged && etcd_epoch == 0;
-  bool has_gap = !known.age.is_named || is_new_etcd || known.has_other_history ||
-                 !is_sure_of_last_write(known.config, asked);
-  for (const auto& [node, answer] : asked) {
-    has_gap |= std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !asked.contains(lost); });
-    epoch = std::max(epoch, answer.promised_epoch() + 1);
-  }
+  const bool has_gap = is_new_etcd || may_pass_over_writes(known, asked);
+  for (const auto& [node, answer] : asked) epoch = std::max(epoch, answer.promised_epoch() + 1);
   epoch = std::max(epoch, etcd_epoch + 1);
   // The random part tells two gaps after the same write apart.
   if (has_gap && !is_new && epoch < kLastEpochOfGap)
@@ -234,7 +272,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   const KeeperAnswers fenced = ask();
   const auto& [source, newest] = newest_of(fenced);
   // The config names the history, so it must not be of other records than those that are taken.
-  if (known.age != std::max(Age(newest), etcd_age))
+  if (known.age != std::max(Age(newest), etcd_age) || of_etcd.stamp != etcd_age.stamp)
     fail(Fault::kUnreachable, "the keepers' answers changed during the election");
 
   Recovered result{.previous = std::max(Age(newest), etcd_age).stamp,

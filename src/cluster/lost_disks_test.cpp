@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "catalog/keeper.h"
 #include "catalog/keeper_messages.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/test_cluster.h"
@@ -92,6 +93,20 @@ TEST(LostDisks, ThreeKeepersWaitForTheLastCopyIfADiskMayHaveBeenRolledBack) {
   EXPECT_EQ(cluster.elect(1)->take_records(), kAcknowledged);
 }
 
+// After a cut has healed, calls may still be lost on its old connections, which polls go round.
+TEST(LostDisks, AKeeperThatAnswersPollsCanReplaceTheLeaderThoughACallToItFailed) {
+  TestCluster cluster;
+  auto term = cluster.elect(0);
+  term->write(kAcknowledged, {});
+  for (const NodeId node : {1, 2}) await_verified_keeper(cluster, node, term->epoch());
+  cluster.reached_only_by_polls = 1;
+  std::this_thread::sleep_for(std::chrono::seconds(3));  // for some probes, which must leave no trace
+  term.reset();
+  cluster.stop_node(0);
+  cluster.reached_only_by_polls = kNoNode;
+  EXPECT_EQ(cluster.elect(2)->take_records(), kAcknowledged);
+}
+
 TEST(LostDisks, SixKeepersOutvoteADiskThatWasRolledBackUnseen) {
   TestCluster cluster(6);
   lose_one_of_two_copies(cluster, [&](const Path& disk) { cluster.roll_back(disk); });
@@ -104,6 +119,36 @@ TEST(LostDisks, SixKeepersOutvoteADiskThatWasRolledBackUnseen) {
   ASSERT_EQ(value_in_etcd(), "old");
   EXPECT_EQ(cluster.elect(1)->take_records(), kAcknowledged);
   EXPECT_EQ(value_in_etcd(), "acknowledged");
+}
+
+// All machines return to snapshots with their memory, so the term goes on. A keeper's state from before that
+// rollback is made by sending it the writes of that time.
+TEST(LostDisks, AKeepersLaterStateOfTheSameTermDoesNotUndoWritesSinceARollback) {
+  TestCluster cluster(4);
+  auto term = cluster.elect(1);
+  term->write({{"table", "old"}}, {});
+  keeper::Answer answer;
+  await("the write", [&] {
+    return answer.ParseFromString(cluster.node(0).serve_peer("")) && answer.stamp().sequence() > 1;
+  });
+  cluster.stop_node(0);
+  Keeper abandoned(cluster.file.nodes[0].dir / "catalog");
+  for (int write = 0; write < 50; ++write) {
+    keeper::Request request;
+    request.set_epoch(term->epoch());
+    request.set_founding(answer.founding());
+    *request.mutable_append()->mutable_previous() = answer.stamp();
+    keeper::Entry* entry = request.mutable_append()->mutable_entry();
+    set_stamp(entry->mutable_stamp(), {term->epoch(), answer.stamp().sequence() + 1});
+    add_change(entry, "table", "abandoned");
+    answer = abandoned.serve(request);
+    ASSERT_TRUE(answer.accepted());
+  }
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // a rollback takes at least so long
+  term->write(kAcknowledged, {});
+  term.reset();
+  cluster.start_node(0);
+  EXPECT_EQ(cluster.elect(1)->take_records(), kAcknowledged);
 }
 
 TEST(LostDisks, TheCatalogComesBackFromTheKeepersWhenMostOrAllOfEtcdIsLost) {

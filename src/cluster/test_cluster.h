@@ -77,7 +77,8 @@ class TestCluster {
     const auto call_peer = [this](NodeId peer, std::string request, Charge, Network::Callback done) {
       std::unique_lock lock(mutex_);
       Reply reply;
-      if (const std::shared_ptr<Catalog> catalog = catalogs_[peer]) {
+      const bool is_lost = peer == reached_only_by_polls && !Catalog::is_poll(request);
+      if (const std::shared_ptr<Catalog> catalog = catalogs_[peer]; catalog && !is_lost) {
         reply.body = catalog->serve_peer(request);
       } else {
         reply.error = Error(Fault::kUnreachable, "it is down");
@@ -122,6 +123,7 @@ class TestCluster {
 
   ClusterFile file;
   Meter meter;
+  std::atomic<NodeId> reached_only_by_polls = kNoNode;
 
  private:
   static constexpr auto kEverything =

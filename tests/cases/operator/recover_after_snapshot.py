@@ -1,10 +1,12 @@
-"""As `recover-after-restore`, but n0 returns to a snapshot of its disk, which leaves no trace."""
+"""As `recover-after-restore`, but n0 returns to a snapshot of its data disk, which leaves no trace there.
+`whole`: so does its copy of the cluster's folder."""
 
+from cases.rig.basics import shell
 from cases.rig.disks import Disk
 from cases.rig.hosts import HostCluster
 
 
-def show(control):
+def show(control, whole=False):
     c = HostCluster(3, start=False)
     disk = Disk(c, 0, 400)
     c.start(*range(3))
@@ -12,6 +14,7 @@ def show(control):
     c.must("submit", "t", "-", "--mirror", "before-commit", stdin=b"old\n")
     c.stop(0)
     disk.snapshot()
+    shell(f"cp -a {c.etc(0)} etc.snapshot")
     c.start(0)
     c.ready()
     c.stop(2, kill=True)
@@ -19,6 +22,8 @@ def show(control):
     c.stop(0, 1, kill=True)
     if not control:
         disk.restore()
+    if whole and not control:
+        shell(f"rm -r {c.etc(0)} && mv etc.snapshot {c.etc(0)}")
     c.start(0, 2)
     c.must("cluster", "add", c.host(3))  # if etcd has no quorum, recover needs a free machine
     c.install(3)
