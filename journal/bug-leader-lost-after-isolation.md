@@ -19,7 +19,7 @@ With a single poll it still showed once in 100 runs. The route kept changing, an
 
 ## Tests
 
-`LostDisks.AKeeperThatAnswersPollsCanReplaceTheLeaderThoughACallToItFailed` fails without the fix. The case `leader-lost-after-isolation` then held in ISO runs.
+`LostDisks.AKeeperThatAnswersPollsCanReplaceTheLeaderThoughACallToItFailed` fails without the fix. The case `leader-lost-after-isolation` then held in 200 runs of 200.
 
 ## Cost
 
