@@ -199,12 +199,15 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
   command.settled = [this, item, checks, queue, node = command.node, target = command.target,
                      began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
     --load_[queue];
-    running_.erase(item);
+    const int64_t since_ms = std::max(running_.extract(item).mapped(), succeeded_ms_);
     if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
       detoured_.insert(item);
-    if (!outcome.error) refusals_.reset();
+    if (!outcome.error) {
+      refusals_.reset();
+      succeeded_ms_ = world_.now_ms;
+    }
     if (outcome.error && outcome.error->fault() == Fault::kDisk)
-      refusals_ = {refusals_ ? refusals_->first_ms : world_.now_ms, world_.now_ms, outcome.error->what()};
+      refusals_ = {refusals_ ? refusals_->first_ms : since_ms, world_.now_ms, outcome.error->what()};
     --incoming_[target];
     work_.erase(work);
     if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);

@@ -79,11 +79,12 @@ class ReplicaRepairer {
   std::map<size_t, int64_t> running_;  // when each item's work began
   // By full or failing disks, since any work last succeeded.
   struct Refusals {
-    int64_t first_ms = 0;
+    int64_t first_ms = 0;  // when the first of those copies began, or that work ended
     int64_t last_ms = 0;
     std::string last;
   };
   std::optional<Refusals> refusals_;
+  int64_t succeeded_ms_ = 0;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;
   Versions swept_;
