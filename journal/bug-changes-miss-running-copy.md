@@ -12,3 +12,5 @@ A copy of a running cluster has its pid files too. There a change fails once the
 **Tests.** The case `changes-miss-running-copy`, and `test_a_change_to_a_copy_of_a_running_local_cluster_fails`.
 
 **Cost.** A local cluster cannot be changed from another pid namespace, where its pid files mean nothing.
+
+The first version also needed the certificate to stop nodes whose etcd had ended (`test_down_stops_nodes_that_have_lost_etcd_and_their_certificate`). A running node now settles the question too.

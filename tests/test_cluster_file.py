@@ -1,11 +1,13 @@
 """Copies of the cluster's folder that are stale, edited or used at once, and commands that are cut short."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 
 import pytest
-from cluster_fixture import BINARY, Hosts, run, wait_until
+from cluster_fixture import BINARY, Hosts, is_gone, run, wait_until
 from placed_input import place
 
 
@@ -243,3 +245,17 @@ def test_a_change_to_a_copy_of_a_running_local_cluster_fails(make_cluster, tmp_p
         shutil.copytree(cluster.folder / folder, copy / folder)
     drain = run("cluster", "drain", "n3", "--cluster", copy / "cluster.json", check=False, timeout=40)
     assert drain.returncode == 1 and b"runs from another copy" in drain.stderr
+
+
+def test_down_stops_nodes_that_have_lost_etcd_and_their_certificate(make_cluster):
+    cluster = make_cluster(nodes=3)
+    status = cluster.status()
+    for member in status["etcd"]:
+        os.kill(member["pid"], signal.SIGKILL)
+    supervisors = [int(file.read_text().split()[0]) for file in cluster.folder.glob("run/supervisor-*.pid")]
+    wait_until(lambda: all(map(is_gone, supervisors)), "etcd to end")
+    certificate = cluster.folder / "secrets" / "cert.pem"
+    away = certificate.rename(cluster.folder / "away")
+    done = cluster.run("cluster", "down", check=False)
+    away.rename(certificate)
+    assert done.returncode == 0 and all(is_gone(node["pid"]) for node in status["nodes"])

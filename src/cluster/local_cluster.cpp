@@ -176,10 +176,12 @@ void start_local_member(const ClusterFile& cluster, size_t member) {
 }
 
 void refuse_running_copy(const ClusterFile& cluster) {
+  std::vector<Path> pid_files;
   for (size_t member = 0; member < cluster.etcd.size(); ++member)
-    if (std::ranges::any_of(load_all({supervisor_pid_file(cluster, member), etcd_pid_file(cluster, member)}),
-                            &Process::is_running))
-      return;
+    pid_files.insert(pid_files.end(), {supervisor_pid_file(cluster, member), etcd_pid_file(cluster, member)});
+  for (size_t node = 0; node < cluster.nodes.size(); ++node)
+    pid_files.push_back(node_pid_file(cluster, node));
+  if (std::ranges::any_of(load_all(pid_files), &Process::is_running)) return;
   for (size_t member = 0; member < cluster.etcd.size(); ++member) EtcdSetup(cluster, member).refuse_twin();
 }
 
