@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "input/path_list.h"
 #include "protocol/names.h"
+#include "s3/url.h"
 
 namespace prefixsort {
 namespace {
@@ -14,6 +16,10 @@ constexpr size_t kWitnesses = 2;
 
 ListingWitnesses::ListingWitnesses(RunningJob& job, NodeId lister, const std::vector<NodeId>& candidates)
     : job_(job), lister_(lister) {
+  const auto needs_no_mount = [](const std::string& pattern) {
+    return is_s3_url(pattern.substr(pattern.starts_with(kPathListMark) ? 1 : 0));
+  };
+  if (std::ranges::all_of(inputs_of(job.record.spec()), needs_no_mount)) return;
   std::set<uint32_t> machines = {job.world.machine(lister)};
   std::vector<NodeId> chosen;
   for (const NodeId node : candidates) {
