@@ -7,8 +7,8 @@ Found by a tester, a model. **It is fixed.**
 **Cause.** A candidate asked only the cluster file's keepers, and those that their records name. All of them were empty.
 
 **Fix.** Before it says so, it asks every node (`find_restored_keepers` in `src/catalog/recovery.cpp`). Only restored copies count, and only if they are a write quorum. Any former keeper still has old records, which must not serve because the keepers' disks are not mounted.
-So former keepers that return to snapshots, which look sound, are still not found. `cluster drain NODE --undo` makes one a keeper again.
+A snapshot of a data disk looks sound, and counts as a copy by [its host's note](bug-recover-hides-a-restored-keeper.md). One that was replaced under 0.6.0 has no note: `cluster drain NODE --undo` makes it a keeper again.
 
-**Test.** The case `restore-after-all-keepers-replaced`.
+**Test.** The cases `restore-after-all-keepers-replaced` and `snapshots-after-all-keepers-replaced`.
 
 **Cost.** While a cluster that has served finds no catalogue, each election calls all nodes.

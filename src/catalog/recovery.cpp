@@ -190,7 +190,8 @@ KeeperAnswers find_restored_keepers(const KeeperGroup& keepers, const ClusterFil
   for (NodeId node = 0; node < cluster.nodes.size(); ++node) nodes.insert(node);
   KeeperAnswers copies = keepers.ask_all(nodes, {}, [](const KeeperAnswers&) { return false; });
   std::erase_if(copies, [&](const auto& entry) {
-    return entry.second.standing() != keeper::DOUBTFUL || !may_join(entry.second.founding(), founding);
+    const bool is_copy = entry.second.standing() == keeper::DOUBTFUL || entry.second.has_gone_back();
+    return !is_copy || !may_join(entry.second.founding(), founding);
   });
   if (copies.empty()) return {};
   // A single one may only be damaged.
