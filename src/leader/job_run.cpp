@@ -264,8 +264,11 @@ void JobRun::count_finally(int64_t now_ms) {
                    merge_counts(report_, round);
                    counted_ = true;
                    const bool cut_short = record_.state() != pb::JOB_COMMITTED;
-                   const bool moving = cut_short && (exchanged_bytes(report_) != before_bytes ||
-                                                     std::ranges::any_of(round.answers, &pb::Counts::busy));
+                   // In a job that commits, that is work which lost to a repeat of it.
+                   const bool had_losers = report_.races() > 0 || job_.disturbed;
+                   const bool moving =
+                       ((cut_short || had_losers) && exchanged_bytes(report_) != before_bytes) ||
+                       (cut_short && std::ranges::any_of(round.answers, &pb::Counts::busy));
                    if ((moving && context_.host.steady_ms() < last_count_ms_) || doubts_an_absence()) {
                      next_count_ms_ = context_.host.steady_ms() + (heartbeat_ms(record_.nodes()) / 2);
                      return;
