@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from .rig.answers import add_up, check_parts, summarize
+from .rig.answers import READERS, add_up, check_parts, summarize
 from .rig.shell import BUILD, BenchError, Command, run, wait_until
 
 Figures = dict[str, Any]
@@ -155,7 +155,10 @@ def _measure(options: argparse.Namespace, nodes: int, work: Path) -> Figures:
         figures: Figures = {"nodes": nodes, "machines": machines, "ready_seconds": time.monotonic() - start}
         figures |= _sort(cluster, shards, options.kill_machine)
         parts = range(figures["parts"])
-        check_parts([cluster.command("cat", TABLE, "--part", str(part)) for part in parts], expected)
+        readers = [cluster.command("cat", TABLE, "--part", str(part)) for part in parts]
+        start = time.monotonic()
+        check_parts(readers, expected, options.readers)
+        figures["read_seconds"] = time.monotonic() - start
     finally:
         run(cluster.command("cluster", "down"))
         if options.logs:
@@ -175,6 +178,7 @@ def _parse_options() -> argparse.Namespace:
     add("--node-mb", type=int, default=10, help="and how much for each node (%(default)s)")
     add("--input", type=lambda text: Path(text).resolve(), metavar="DIR", help="plain-text files instead")
     add("--kill-machine", action="store_true", help="kill one machine's nodes halfway through the exchange")
+    add("--readers", type=int, default=READERS, help="parts that are read back at once (%(default)s)")
     add("--binary", type=Path, default=BUILD / "prefixsort")
     add("--disk", default=tempfile.gettempdir(), metavar="DIR", help="/dev/shm is memory-backed")
     add("--json", type=Path, metavar="FILE", help="append each run here, as one line")

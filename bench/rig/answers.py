@@ -9,6 +9,8 @@ from dataclasses import dataclass
 
 from .shell import BUILD, BenchError, Command, run_pipeline
 
+READERS = min(16, os.cpu_count() or 1)
+
 
 @dataclass(frozen=True)
 class Summary:
@@ -35,9 +37,9 @@ def _summarize_one(command: Command) -> Summary:
     return Summary(**json.loads(run_pipeline([command, [BUILD / "key_summary"]])))
 
 
-def summarize(commands: Sequence[Command]) -> list[Summary]:
+def summarize(commands: Sequence[Command], at_once: int = READERS) -> list[Summary]:
     """Summarizes the keys that each command prints."""
-    with ThreadPoolExecutor(min(16, os.cpu_count() or 1)) as pool:
+    with ThreadPoolExecutor(at_once) as pool:
         return list(pool.map(_summarize_one, commands))
 
 
@@ -61,9 +63,9 @@ def _prefix_sum(parts: Sequence[Summary]) -> int:
     return total
 
 
-def check_parts(part_readers: Sequence[Command], expected: Totals) -> int:
+def check_parts(part_readers: Sequence[Command], expected: Totals, at_once: int = READERS) -> int:
     """Raises unless the parts, in this order, hold the input's keys, sorted. Returns their D."""
-    parts = summarize(part_readers)
+    parts = summarize(part_readers, at_once)
     if add_up(parts) != expected:
         raise BenchError(f"wrong answer: the output has {add_up(parts)}, and the input {expected}")
     for number, part in enumerate(parts):
