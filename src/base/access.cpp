@@ -9,6 +9,7 @@
 
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 #include <map>
 #include <utility>
 
@@ -67,9 +68,27 @@ bool write_acl(const File& draft, const char* name, const Acl& acl) {
   return ::fsetxattr(draft.descriptor(), name, stored.data(), stored.size(), 0) == 0;
 }
 
-// The old group keeps its rights by name. The new one gets only what any of its members was sure to have.
+// In a user namespace, `stat` gives one overflow id for all outside it, and that id may be another's inside.
+// `kind` is "uid" or "gid".
+bool may_be_stranger(uint32_t id, std::string_view kind) {
+  uint32_t overflow = kNoId;
+  std::ifstream(fmt::format("/proc/sys/kernel/overflow{}", kind)) >> overflow;
+  if (id != overflow) return false;
+  uint32_t inside = 0;
+  uint32_t outside = 0;
+  uint32_t count = kNoId;
+  std::ifstream(fmt::format("/proc/self/{}_map", kind)) >> inside >> outside >> count;
+  return count != kNoId;
+}
+
+// The old group keeps its rights by name, or falls to the others if it has none. The new one gets only what
+// any of its members was sure to have.
 void hand_to_other_group(Acl& acl, gid_t old_group) {
-  acl[{ACL_GROUP, old_group}] |= acl[{ACL_GROUP_OBJ, kNoId}];
+  if (old_group == kNoId) {
+    acl[{ACL_OTHER, kNoId}] &= acl[{ACL_GROUP_OBJ, kNoId}] & acl[{ACL_MASK, kNoId}];
+  } else {
+    acl[{ACL_GROUP, old_group}] |= acl[{ACL_GROUP_OBJ, kNoId}];
+  }
   uint16_t common = acl[{ACL_OTHER, kNoId}];
   for (const auto& [who, rights] : acl) {
     if (who.first == ACL_GROUP) common &= rights;
@@ -83,16 +102,18 @@ void copy_access(const Path& old, const File& draft) {
   struct stat status{};
   if (::stat(old.c_str(), &status) != 0) fail_to_copy(old);
   const bool is_folder = S_ISDIR(status.st_mode);
+  const uid_t owner = may_be_stranger(status.st_uid, "uid") ? kNoId : status.st_uid;
+  const gid_t group = may_be_stranger(status.st_gid, "gid") ? kNoId : status.st_gid;
   // Only root may give a file away, but any member may keep its group.
-  const bool keeps_owner = ::fchown(draft.descriptor(), status.st_uid, static_cast<gid_t>(-1)) == 0;
-  const bool keeps_group = ::fchown(draft.descriptor(), static_cast<uid_t>(-1), status.st_gid) == 0;
+  const bool keeps_owner = owner != kNoId && ::fchown(draft.descriptor(), owner, kNoId) == 0;
+  const bool keeps_group = group != kNoId && ::fchown(draft.descriptor(), kNoId, group) == 0;
   mode_t mode = status.st_mode & (is_folder ? ALLPERMS : ACCESSPERMS);
   Acl acl = read_acl(old, kAccessAcl);
   // With an ACL the group's bits are its mask, and the kernel ignores one whose mask is empty.
   if (acl.contains({ACL_MASK, kNoId}) && (mode & S_IRWXG) != 0) {
+    if (!keeps_owner && owner != kNoId) acl[{ACL_USER, owner}] = acl[{ACL_USER_OBJ, kNoId}];
+    if (!keeps_group) hand_to_other_group(acl, group);
     mode = (mode & ~S_IRWXO) | acl[{ACL_OTHER, kNoId}];
-    if (!keeps_owner) acl[{ACL_USER, status.st_uid}] = acl[{ACL_USER_OBJ, kNoId}];
-    if (!keeps_group) hand_to_other_group(acl, status.st_gid);
   } else if (!keeps_group) {
     // The old group's members and the new one's change places.
     const mode_t common = (mode >> 3) & mode & S_IRWXO;

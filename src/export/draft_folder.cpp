@@ -72,6 +72,10 @@ void check_replaceable(const Path& target) {
          target.string());
 }
 
+void take_access_of(const Path& target, const Path& folder) {
+  if (fs::is_directory(target)) copy_access(target, File::open(folder));
+}
+
 void rename_into_place(const Path& draft, const Path& target) {
   if (::rename(draft.c_str(), target.c_str()) != 0) {
     if (errno == ENOTEMPTY || errno == EEXIST || errno == ENOTDIR) refuse_occupied(target);
@@ -87,7 +91,8 @@ DraftFolder::DraftFolder(const Path& target) : target_(resolve_target(target)) {
       lock_draft(target_.parent_path() / fmt::format(".{}.prefixsort-draft", target_.filename().string()));
   for (const fs::directory_entry& leftover : fs::directory_iterator(path())) fs::remove_all(leftover.path());
   make_folder(notes());
-  if (fs::exists(target_)) copy_access(target_, draft_);
+  // Files are made among the notes, and inherit from that folder.
+  for (const Path& folder : {path(), notes()}) take_access_of(target_, folder);
 }
 
 DraftFolder::~DraftFolder() {
@@ -107,6 +112,7 @@ InputFile DraftFolder::open_note(const std::string& name) const { return File::o
 
 void DraftFolder::publish() {
   fs::remove_all(notes());
+  take_access_of(target_, path());
   draft_.sync();
   rename_into_place(path(), target_);
   published_ = true;

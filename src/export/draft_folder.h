@@ -8,6 +8,8 @@ namespace prefixsort {
 Path resolve_target(const Path& target);
 // Finds out now, not after all the work, what would make the final rename fail or strand a shell.
 void check_replaceable(const Path& target);
+// If the target exists, a folder of its draft admits the same people, and gives new files the same rights.
+void take_access_of(const Path& target, const Path& folder);
 // Durably replaces an empty folder and nothing else, so files that appeared meanwhile are safe.
 void rename_into_place(const Path& draft, const Path& target);
 [[noreturn]] void refuse_occupied(const Path& target);

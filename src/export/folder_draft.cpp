@@ -4,7 +4,6 @@
 //   partial/   what is being written
 //   gates/     an empty folder for each try to publish
 #include <random>
-#include "base/access.h"
 
 #include "base/disk_call.h"
 #include "base/error.h"
@@ -41,10 +40,12 @@ class FolderDraft final : public SharedDraft {
     const DiskCall call(Storage::kOutput);
     check_replaceable(target_);
     if (!fs::exists(files())) fs::remove_all(gates());
-    make_folder(partial());
+    for (const Path& folder : {partial(), files(), notes()}) {
+      make_folder(folder);
+      take_access_of(target_, folder);
+    }
     std::set<std::string> names;
     for (const Path& folder : {files(), notes()}) {
-      make_folder(folder);
       for (const fs::directory_entry& entry : fs::directory_iterator(folder))
         names.insert(entry.path().filename());
     }
@@ -61,7 +62,7 @@ class FolderDraft final : public SharedDraft {
     for (const std::string& name : names) {
       if (!fs::exists(files() / name)) fail(Fault::kFailed, "{} has disappeared", (files() / name).string());
     }
-    if (fs::exists(target_)) copy_access(target_, File::open(files()));
+    take_access_of(target_, files());
     rename_into_place(gate / "../../files", target_);
   }
 

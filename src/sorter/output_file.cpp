@@ -202,6 +202,8 @@ void OutputFile::commit(const std::vector<Path>& inputs) {
   if (::ftruncate(file_.descriptor(), static_cast<off_t>(claimed_bytes_)) != 0) fail_to_write(file_.path());
   // Closing a descriptor is when a network file system reports a failed write.
   if (::close(::dup(file_.descriptor())) != 0) fail_to_write(file_.path());
+  // Its owner may have changed who has access while the sort ran.
+  if (std::filesystem::is_regular_file(target_)) copy_access(target_, file_);
   if (is_among(target_, inputs)) file_.sync();
   if (draft_name_.empty()) {
     draft_name_ = draft_name_for(target_);
