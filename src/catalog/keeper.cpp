@@ -187,7 +187,7 @@ bool Keeper::verify(uint64_t incarnation) {
 }
 
 void Keeper::write_promise(uint64_t epoch) {
-  reserve_.draw_for([&] { write_number_file(folder_ / kPromiseName, epoch); });
+  reserve_.draw_for([&] { rewrite_file(folder_ / kPromiseName, number_file_text(epoch)); });
   fenced_epoch_ = epoch;
 }
 

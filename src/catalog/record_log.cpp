@@ -5,6 +5,7 @@
 // mistaken for an append that a power cut left unfinished.
 #include "catalog/record_log.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -44,6 +45,13 @@ bool has_unwritten_sector(std::string_view bytes, uint64_t offset) {
     offset += sector.size();
   }
   return false;
+}
+
+// Space that the keeper's reserve releases is no use while root has filled the disk beyond what others may
+// take. So the log holds the blocks of its next appends, if the disk has them.
+void allocate_ahead(const File& file, uint64_t end) {
+  constexpr off_t kAheadBytes = 1 << 20;
+  ::fallocate(file.descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(end), kAheadBytes);
 }
 
 struct ScanEnd {
@@ -94,6 +102,7 @@ RecordLog RecordLog::open(const Path& path) {
   if (log.intact_ && end.offset < total_bytes &&
       ::ftruncate(log.file_.descriptor(), static_cast<off_t>(end.offset)) != 0)
     fail(Fault::kDisk, "cannot shorten {}: {}", path.string(), describe_errno(errno));
+  allocate_ahead(log.file_, log.size_bytes_);
   // An earlier process may have died between an append and its sync.
   log.sync();
   return log;
@@ -131,6 +140,7 @@ void RecordLog::append(const keeper::Entry& entry) {
   file_.write_at(size_bytes_, bytes_of(FrameHead{size, check_of(size), checksum(bytes)}));
   file_.write_at(size_bytes_ + sizeof(FrameHead), bytes);
   size_bytes_ += sizeof(FrameHead) + size;
+  allocate_ahead(file_, size_bytes_);
   note(entry);
 }
 

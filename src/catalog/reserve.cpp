@@ -57,4 +57,19 @@ void Reserve::draw_for(const std::function<void()>& write) const {
   }
 }
 
+void rewrite_file(const Path& path, std::string_view bytes) {
+  if (!fs::exists(path)) write_file(path, bytes);
+  const Path spare = path.string() + ".spare";
+  const Path old = path.string() + ".old";
+  const File file = File::open_for_writing(spare);
+  file.write_at(0, bytes);
+  std::error_code error;
+  fs::resize_file(spare, bytes.size(), error);
+  if (!error) fs::remove(old, error);
+  if (!error) fs::create_hard_link(path, old, error);
+  if (error) fail(Fault::kDisk, "cannot write {}: {}", path.string(), error.message());
+  publish_file(spare, path);
+  fs::rename(old, spare, error);  // if this fails, the next call makes a spare
+}
+
 }  // namespace prefixsort

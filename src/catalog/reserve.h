@@ -25,4 +25,8 @@ class Reserve {
   Path path_;
 };
 
+// Space that a reserve releases is no use while root has filled the disk beyond what others may take. So this
+// replaces a small file, atomically and durably, by swapping it with a spare whose block it already has.
+void rewrite_file(const Path& path, std::string_view bytes);
+
 }  // namespace prefixsort

@@ -36,8 +36,9 @@ Store::Store(const Path& folder, const std::string& node_name)
       data_(folder / "data"),
       scratch_(folder / "scratch"),
       disk_(folder / "identity") {
-  fs::remove_all(scratch_);
+  // The folder stays, since a full disk may not give its block back.
   make_folder(scratch_);
+  for (const auto& entry : fs::directory_iterator(scratch_)) fs::remove_all(entry.path());
   make_folder(data_);
   std::vector<Path> strays;
   for (const auto& entry : fs::directory_iterator(data_)) {
