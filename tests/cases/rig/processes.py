@@ -7,6 +7,8 @@ from pathlib import Path
 
 
 def processes_with(*words):
+    first = Path("/proc/1/cmdline").read_text(errors="replace").split("\0")
+    assert "cases" in first, "outside the runner's pid namespace, this would find other people's processes"
     found = []
     for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
