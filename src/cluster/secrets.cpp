@@ -270,7 +270,7 @@ void renew_authority(const ClusterFile& cluster, Secrets& secrets, const Path& a
   const Authority authority = create_authority();
   const Key key = create_key();
   // Earlier keys stay in the file, so that it has the right one whether or not this change takes effect.
-  write_for_owner(authority_key, key_text(authority.key) + read_file(authority_key));
+  write_for_owner(canonical(authority_key), key_text(authority.key) + read_file(authority_key));
   secrets[kAuthorityName].insert(0, sign_authority(authority, authority));
   secrets[kKeyName] = key_text(key);
   secrets[kCertificateName] = sign_hosts(cluster, key, authority) + sign_authority(authority, old) +
