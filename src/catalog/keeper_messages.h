@@ -5,9 +5,9 @@
 
 namespace prefixsort {
 
-inline Stamp to_stamp(const keeper::Stamp& message) { return {message.epoch(), message.sequence()}; }
+inline Stamp to_stamp(const auto& message) { return {message.epoch(), message.sequence()}; }
 
-inline void set_stamp(keeper::Stamp* message, Stamp stamp) {
+inline void set_stamp(auto* message, Stamp stamp) {
   message->set_epoch(stamp.epoch);
   message->set_sequence(stamp.sequence);
 }

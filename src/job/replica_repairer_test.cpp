@@ -136,6 +136,7 @@ TEST_F(ReplicaRepairerTest, ACopyThatMayYetArriveEndsNoWait) {
   ASSERT_EQ(repairer_->advance(ReplicaRepairer::RepairLevel::kWhole).size(), 1);
   world_.now_ms += 600'000;
   EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms - began_ms, 1000));
+  EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
 }
 
 TEST_F(ReplicaRepairerTest, AWaitEndsHoweverLongEachRefusalTakes) {
