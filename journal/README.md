@@ -119,19 +119,21 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Waits for a job whose clients had gone made a node refuse reads](bug-abandoned-waits-refuse-lookups.md)
 - [Another catalogue overwrites the real one](bug-another-catalogue-overwrites-the-real-one.md)
 - [A new file fails a `--local` job on common files](bug-arrival-fails-local-job-on-common-files.md)
+- [Folders that arrive among busy ones fail a running job](bug-arrivals-among-busy-folders-fail-job.md)
 - [A folder that is renamed into place fails a running job](bug-arriving-folder-fails-a-job.md)
 - [A folder that is renamed into place and then marked fails a running job](bug-arriving-folder-with-marker-fails-job.md)
 - [A delta that is put back over its rewritten file counts as a copy](bug-backup-over-flattened-file.md)
 - [Three machines that lose one in a blackout, or four that lose two, wait for an operator](bug-blackout-waits-for-operator.md)
 - [One node's broken mount fails every shared job](bug-broken-mount-fails-shared-job.md)
 - [A broken S3 answer with status 200 is not retried](bug-broken-s3-answer-is-not-retried.md)
-- [On busy machines, waits for a mirror without room do not end](bug-busy-machines-wait-for-room.md)
+- [On busy machines, waits for a mirror without room did not end](bug-busy-machines-wait-for-room.md)
 - [A cancelled job's download holds up the next job](bug-cancelled-s3-read-holds-next-job.md)
 - [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
-- [`cluster down` on a copy of a local cluster's folder stops nothing](bug-changes-miss-running-copy.md)
+- [`cluster down` on a copy of a local cluster's folder stopped nothing](bug-changes-miss-running-copy.md)
 - [A check of a sound file fails while an older version is dropped](bug-check-fails-while-a-version-is-dropped.md)
 - [Checks read the page cache, so a damaged disk passes](bug-checks-read-the-page-cache.md)
 - [A cut of the client fails an upload after 30 s](bug-client-cut-fails-upload.md)
+- [A clock that was set back hid a failed job, and held a mirror up](bug-clock-set-back.md)
 - [A step of the clock named every node as crashed, and so did starting late](bug-clock-step-names-every-node-crashed.md)
 - [One folder of a cluster that was made from a backup replaced the original's catalogue](bug-clone-folder-overwrites-catalogue.md)
 - [With standard input closed, `sort -o` emptied its file](bug-closed-input-empties-output.md)
@@ -164,15 +166,16 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`drain` and `replace` advised each other for a dead etcd member](bug-drain-and-replace-advise-each-other.md)
 - [A drain failed over an etcd member that had been given up](bug-drain-blames-given-up-member.md)
 - [A drain counted a node's files, in place of asking whether all data was safe](bug-drain-counted-files.md)
-- [A drain succeeds although the other disks were filled](bug-drain-succeeds-on-full-disks.md)
+- [A drain succeeded although the other disks were filled](bug-drain-succeeds-on-full-disks.md)
 - [Each read held two copies of a takedown](bug-each-read-copies-the-takedown.md)
 - [A client's unedited copy undid an edit that was made before the first start](bug-early-copy-undoes-first-edit.md)
 - [The certificate did not name a host whose address was edited](bug-edited-address-lacks-certificate.md)
 - [An empty guard was left out](bug-empty-guard-is-dropped.md)
-- [Wrong usage leaves the last report in place](bug-empty-option-keeps-old-report.md)
+- [Wrong usage left the last report in place](bug-empty-option-keeps-old-report.md)
 - [An empty value took the next option](bug-empty-value-takes-next-option.md)
 - [After `rotate --finish`, etcd still accepted the old certificate](bug-etcd-keeps-old-certificate.md)
 - [etcd stays down after a restore](bug-etcd-stays-down-after-a-restore.md)
+- [An export ignored its folder's default ACL](bug-export-ignores-folders-default-acl.md)
 - [After a crash of the S3 server an export can never be finished](bug-export-is-stuck-after-server-crash.md)
 - [A half-published S3 export cannot be finished under another leader](bug-export-is-stuck-under-another-leader.md)
 - [An export lands on the disk of a node that lacks the mount](bug-export-lands-on-one-nodes-disk.md)
@@ -181,13 +184,18 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Two exports mix if the server ignores `If-None-Match`](bug-exports-mix-if-condition-is-ignored.md)
 - [The alert for a failed job stayed at 0](bug-failed-job-missing-from-metrics.md)
 - [A failed job's report did not fit `openapi.yaml`](bug-failed-report-breaks-openapi.md)
+- [A job that is refused after its upload frees its request id](bug-failed-upload-job-frees-its-request-id.md)
 - [`rollback` and `DELETE` ignored their body](bug-fields-in-body-are-ignored.md)
 - [A stored file is trusted by its name](bug-file-is-trusted-by-its-name.md)
+- [A file that is moved during a listing is lost](bug-file-moved-during-listing-is-lost.md)
 - [A file that was missing at a node's start is not taken back](bug-file-put-back-is-not-used.md)
 - [A reader's filter ran for good, or took ten times `--memory`](bug-filter-never-ends.md)
 - [`cluster sync` erased the first edit of a copy without a word](bug-first-edit-erased-by-sync.md)
-- [A recent job's report can lose a few KB when the leader goes](bug-fresh-report-shrinks-after-leader-change.md)
+- [After a rollback of all machines with their memory, one machine's later state undid writes](bug-fork-within-a-term.md)
+- [A recent job's report could lose a few KB when the leader went](bug-fresh-report-shrinks-after-leader-change.md)
+- [A full disk stops `cluster up`](bug-full-disk-stops-cluster-up.md)
 - [Full disks stop etcd, and with it `rm` and reads](bug-full-disks-stop-etcd.md)
+- [A full disk kept a node from starting](bug-full-disks-stop-restart.md)
 - [A full leader with long keys passes `--memory`](bug-full-leader-passes-memory.md)
 - [Disks that were given up, and one snapshot, undo a commit](bug-given-up-disks-outvote-a-commit.md)
 - [A host that was given up came back and undid `cluster recover`](bug-given-up-host-undoes-recover.md)
@@ -197,32 +205,37 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Requests with no token took any amount of memory](bug-heads-take-any-memory.md)
 - [The highest revision of the cluster file won, whatever it was made from](bug-highest-revision-undoes-changes.md)
 - [HTTP/1.0 was refused from 32 KiB on](bug-http-1-0-refused-early.md)
+- [Long lists hang on a node whose disk hangs](bug-hung-disk-hangs-long-lists.md)
 - [Look-ups hang on a node whose disk hangs](bug-hung-disk-hangs-lookups.md)
 - [One hung disk of three held a job](bug-hung-disk-of-three-holds-job.md)
 - [Work on a node whose disk or mount hung had no time limit](bug-hung-disk-stalls-work.md)
 - [After the disk of etcd's leader hung, no new leader kept office for up to 21 s](bug-hung-etcd-disk-delays-hand-over.md)
+- [Sorts that hang on one mount fail all other jobs](bug-hung-sorts-fail-other-jobs.md)
 - [An identical retry was refused](bug-identical-retry-refused.md)
 - [`If-Match` overwrote a table that had another ETag](bug-if-match-passes-to-another-table.md)
 - [`per_node.input_bytes` counts packed sizes](bug-input-bytes-count-packed-sizes.md)
 - [An interrupted `rotate` kept the old tokens, or cut the nodes off from etcd](bug-interrupted-rotation.md)
+- [The list of jobs could outgrow its message](bug-job-list-outgrows-its-message.md)
 - [Lists of jobs over HTTP were in no budget](bug-job-lists-take-memory.md)
 - [URLs that are not ASCII reached cdx_toolkit garbled](bug-json-garbles-urls.md)
-- [Over slow links, a large takedown deposes the leader](bug-large-takedown-deposes-leader.md)
+- [Over slow links, a large takedown deposed the leader](bug-large-takedown-deposes-leader.md)
 - [A last copy on a full or read-only disk was never copied off it](bug-last-copy-stayed-on-a-full-disk.md)
 - [If DNS was late at boot, nodes exited with 2 and stayed down](bug-late-dns-stops-nodes.md)
 - [A node that joined a job late, and crashed, is not named](bug-late-node-crash-not-named.md)
 - [A late node reads common files again if they have changed](bug-late-node-doubles-changed-file.md)
+- [A late node reads common files again if all have been replaced](bug-late-node-doubles-replaced-files.md)
 - [One machine's later snapshot undoes a rollback of all](bug-later-machine-snapshot-undoes-rollback.md)
 - [A later night commits on files that it never read](bug-later-night-commits-unread-damage.md)
 - [After a change of leader, a file that two nodes share is read twice](bug-leader-change-doubles-common-file.md)
 - [A change of leader fails a `--local` job on common files](bug-leader-change-fails-local-job-on-common-files.md)
 - [Losing the leader soon after a cut had healed stopped three machines](bug-leader-lost-after-healed-cut.md)
-- [Losing the leader soon after a follower was cut off wholly can stop three machines](bug-leader-lost-after-isolation.md)
+- [Losing the leader soon after a follower was cut off wholly stopped three machines](bug-leader-lost-after-isolation.md)
 - [Nodes went on asking a lost leader for the plan](bug-leader-lost-as-plan-spreads.md)
+- [A lift during an upload applies to half the input](bug-lift-during-upload-commits-half.md)
 - [A `lift` in mid-job spoilt the report](bug-lift-spoils-report.md)
 - [After a `lift`, every night lacked the keys](bug-lifted-keys-never-return.md)
 - [Lifted takedowns filled the leader's memory](bug-lifted-takedowns-fill-leader.md)
-- [Lists of chunks can pass the byte bound](bug-lists-of-chunks-can-pass-the-bound.md)
+- [Lists of chunks could pass the byte bound](bug-lists-of-chunks-can-pass-the-bound.md)
 - [A live node behind a restarted proxy was called crashed](bug-live-node-called-crashed.md)
 - [`load --local` took its nodes from the client's stale file](bug-load-takes-nodes-from-stale-file.md)
 - [`--local` doubles a folder that one node has on disk and another through FUSE](bug-local-doubles-beside-file-server.md)
@@ -230,21 +243,28 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A file that two nodes share among many of their own is read twice](bug-local-doubles-one-shared-file.md)
 - [`--local` on pooled disks reads only one node's file](bug-local-pooled-disks-lose-a-file.md)
 - [`--local` refuses different files on separate FUSE stores](bug-local-refuses-alike-fuse-files.md)
+- [`--local` on S3 reads only one node's objects if they look alike](bug-local-s3-objects-of-one-size-are-lost.md)
+- [Overlapping `--local` patterns on S3 double an object](bug-local-s3-overlap-is-doubled.md)
 - [In a one-machine cluster, a stale edit undid a change](bug-local-stale-edit-undoes-change.md)
 - [A list of paths with CR line ends is refused above 1 MiB](bug-long-cr-list-is-refused.md)
 - [A failed download with long headers committed as keys](bug-long-http-headers-commit-as-keys.md)
+- [A read of a long key fails on a thin link](bug-long-key-fails-on-thin-link.md)
 - [A look-up's answer passed through the disk unchecked](bug-lookup-spool-unchecked.md)
 - [A look-up's turn was held while waiting or scanning](bug-lookup-turn-held-while-waiting.md)
+- [Look-ups hang as a disk begins to hang](bug-lookups-as-disk-begins-to-hang.md)
 - [`ls` and the alerts hid the loss of a kept version](bug-loss-of-a-kept-version-was-hidden.md)
 - [A lost cache fails a night that has an older new file](bug-lost-cache-and-late-folder-fails-job.md)
 - [A lost cache fails a night](bug-lost-cache-fails-a-night.md)
 - [Readers that lose their link hold up look-ups](bug-lost-readers-hold-reply-room.md)
+- [Readers that lose their link hold up another reader of long keys](bug-lost-readers-hold-up-cat.md)
 - [A backup from many elections after a rollback undid confirmed writes](bug-many-elections-hide-abandoned-history.md)
+- [Many records slow an election](bug-many-records-slow-election.md)
 - [Writes through a mapping commit as a blend](bug-mapped-writes-commit-as-a-blend.md)
 - [With no fault, a merge failed every time: "the bound cannot pay"](bug-merge-cannot-pay-with-no-fault.md)
 - [A mirror that does not fit never ends](bug-mirror-without-room-never-ends.md)
 - [A mixed load takes nodes past `--memory`](bug-mixed-load-passes-memory.md)
 - [A mount that hangs between two reads is never noticed](bug-mount-hangs-between-reads.md)
+- [After a move, the cluster waited for a keeper that no command could name](bug-move-waits-for-unnamed-keeper.md)
 - [A cluster whose addresses were edited has no leader, and names no cause](bug-moved-cluster-names-no-cause.md)
 - [A cluster that was moved with its disks could not change its keepers](bug-moved-disks-freeze-keepers.md)
 - [Nodes went on calling a moved node at its old address](bug-moved-node-still-called-at-old-address.md)
@@ -258,9 +278,11 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [An old etcd member stops the cluster for a minute](bug-old-etcd-member-stops-the-cluster-for-a-minute.md)
 - [Old releases destroy newer tables](bug-old-releases-destroy-newer-tables.md)
 - [An old request id became free again](bug-old-request-id-is-free-again.md)
+- [A request id that release 0.4.0 had stored took other input](bug-old-request-id-takes-other-input.md)
 - [One file under two paths, or on two nodes, is read twice](bug-one-file-is-read-twice.md)
 - [One full disk failed a merge into a spread table](bug-one-full-disk-fails-merge.md)
 - [One odd line fails a whole filtered CDX query](bug-one-odd-line-fails-filter.md)
+- [After a restore, an open read lent its takedown to new ones](bug-open-read-lends-lost-takedown.md)
 - [Numbers with a leading zero were octal](bug-padded-numbers-are-octal.md)
 - [cdx_toolkit ended early, with no error](bug-paging-ends-silently.md)
 - [A pause of two other nodes fails the drain of a healthy one](bug-pause-of-others-fails-drain.md)
@@ -268,6 +290,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A paused publisher spoils a later export](bug-paused-publisher-spoils-a-later-export.md)
 - [`per_node` had no input after a late change of leader](bug-per-node-input-zero-after-leader-change.md)
 - [Two files with one inode number are taken for one](bug-pooled-disks-lose-a-file.md)
+- [A power cut emptied a cluster's folder that had just been copied](bug-power-cut-empties-copied-folder.md)
 - [A machine that lost power cost a small job all of `--patience`](bug-power-loss-costs-all-patience.md)
 - [A run that was put back did not restore its range](bug-put-back-run-was-not-used.md)
 - [pywb was given another capture than it asked for](bug-pywb-gets-another-capture.md)
@@ -275,7 +298,8 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`job status` does not say why a fourth job waits](bug-queued-job-names-no-cause.md)
 - [A queued job read a node that had been retired](bug-queued-job-reads-retired-node.md)
 - [A queued `merge` committed across a `rollback` or `rm`](bug-queued-merge-survives-rollback.md)
-- [An edit of the racks makes a dead node a keeper](bug-rack-edit-makes-dead-node-keeper.md)
+- [An edit of the racks made a dead node a keeper](bug-rack-edit-makes-dead-node-keeper.md)
+- [An edit with a raised revision is undone](bug-raised-revision-is-undone.md)
 - [`secrets/installed` could be open to others](bug-readable-record-holds-the-token.md)
 - [300 readers take a node of 64 MiB to over 200](bug-readers-pass-memory.md)
 - [Reads starved behind the leader's scans](bug-reads-starved-behind-the-leaders-scans.md)
@@ -288,15 +312,17 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Loading a dataset again waits for a crawling disk](bug-reload-waits-for-crawling-disk.md)
 - [A merge with removals beside another table's night stopped the cluster](bug-removal-list-deadlocks-serving.md)
 - [Renewing the credentials file in place failed a job](bug-renewed-credentials-fail-job.md)
-- [A new address for a host with an etcd member stops that member](bug-renumbered-hosts-stop-etcd.md)
+- [A new address for a host with an etcd member stopped that member](bug-renumbered-hosts-stop-etcd.md)
 - [`repeated_bytes` missed ranges after all nodes restarted](bug-repeated-bytes-miss-restarts.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](bug-repeated-drain-exits-0.md)
 - [`cluster replace` made a dead node a keeper](bug-replace-picks-dead-sibling.md)
 - [`sort -o` opened a file with an ACL to its group](bug-replaced-file-opens-to-its-group.md)
 - [Replacing a takedown lets a slow reader print its keys](bug-replaced-takedown-leaks-keys.md)
+- [A report counted bytes that were stuck behind a cut](bug-report-counts-bytes-stuck-at-cut.md)
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](bug-report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](bug-report-counts-unsent-bytes.md)
 - [A leader that died after the verdict left a report without counts](bug-report-lacks-the-last-count.md)
+- [A report missed the last bytes of a lost race](bug-report-misses-a-lost-race.md)
 - [A report misses the answers to checks of copies](bug-report-misses-the-answers-to-checks.md)
 - [A finished report shrank when the leader restarted](bug-report-shrinks-after-leader-change.md)
 - [HTTP requests went on after their token had ended](bug-request-outlives-its-token.md)
@@ -305,6 +331,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A restart from before a job was reported as a crash in it](bug-restart-before-job-called-crash.md)
 - [A restarted node counted files whose names were not yet durable](bug-restart-counts-unsynced-names.md)
 - [Another account's mapped write commits as a blend](bug-resting-mapped-write-commits-blend.md)
+- [A backup from before all keepers were replaced never served](bug-restore-after-all-keepers-replaced.md)
 - [After a restore, commands did not name the host that etcd waited for](bug-restore-names-no-missing-member.md)
 - [After a restore, new files get the names of old ones](bug-restore-reuses-file-names.md)
 - [A restored host stayed down if its file named no running node](bug-restored-host-knows-only-retired-nodes.md)
@@ -315,22 +342,30 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A node that was drained while down was left out of every night after its return](bug-returned-node-stays-retired.md)
 - [A returning node's unchecked copy replaces a sound one](bug-returning-copy-evicts-a-sound-one.md)
 - [Filters ran before `resolveRevisits`](bug-revisits-resolved-after-filter.md)
+- [A rewrite within one second commits as a blend](bug-rewrite-within-a-second-commits-blend.md)
 - [A file that is rewritten during an upload or a load commits as a blend](bug-rewritten-file-commits-as-a-blend.md)
 - [One `rm` or `rollback` acted twice](bug-rm-or-rollback-acts-twice.md)
 - [A default `rollback` brought back a version that had been undone](bug-rollback-picks-undone-version.md)
 - [Cluster commands that ran as root left secrets which the node could not read](bug-root-leaves-unreadable-secrets.md)
+- [Root's logs stopped an election](bug-root-logs-stop-election.md)
+- [Root's logs made the keepers' reserve useless](bug-root-logs-void-reserve.md)
 - [One wrong bit in one etcd member deletes a table](bug-rot-in-etcd-deletes-a-table.md)
+- [A repeated rotation locks out a node](bug-rotate-again-locks-out-node.md)
+- [A rotation left the kept authority's key useless](bug-rotate-strands-authority-key.md)
 - [A run's digest loses a node's kept hashes](bug-run-digest-loses-kept-hashes.md)
 - [A bad range in an S3 cache commits although the ETag is checked](bug-s3-bad-cached-range-commits.md)
 - [A server that streams whole objects in chunks is refused](bug-s3-chunked-whole-answer-refused.md)
 - [S3 bytes that are damaged behind the end of TLS become keys](bug-s3-damage-behind-tls-commits.md)
 - [A damaged continuation token commits a table short](bug-s3-damaged-token-commits-short.md)
-- [An ETag that is no MD5 fails a job (open)](bug-s3-etag-that-is-no-md5-fails-job.md)
+- [An ETag that is no MD5 fails a job](bug-s3-etag-that-is-no-md5-fails-job.md)
 - [A bit that a disk changed went into an export to S3](bug-s3-export-spool-is-unchecked.md)
 - [A cache's bad copy of an S3 object commits as keys](bug-s3-lasting-damage-commits.md)
+- [An S3 object that is moved during a listing is lost](bug-s3-object-moved-during-listing-is-lost.md)
 - [An S3 object that does not match its MD5 commits](bug-s3-wrong-md5-is-accepted.md)
 - [A CDX scan outlived its client](bug-scan-outlives-its-client.md)
+- [A second upgrade undoes changes to the cluster](bug-second-upgrade-undoes-changes.md)
 - [A delta's second copy counted without being read from its disk](bug-sent-delta-not-read-back.md)
+- [The draft of a shared export was open to all](bug-shared-export-draft-is-open-to-all.md)
 - [Nodes exported ZipNum with short blocks](bug-shared-zipnum-has-short-blocks.md)
 - [A second removal list hides one with CR line ends](bug-short-cr-list-beside-another-accepted.md)
 - [A brief mapped write commits as a blend](bug-short-mapping-commits-blend.md)
@@ -343,17 +378,22 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
 - [`sort -h` printed the help as its output](bug-sort-h-prints-help.md)
 - [`sort` holds a zstd window for each input](bug-sort-holds-many-zstd-windows.md)
+- [`sort -o` in a container gave a file to `nogroup`](bug-sort-in-container-with-foreign-group.md)
 - [`sort` of very long keys needs a little more scratch than its input](bug-sort-long-keys-pass-scratch.md)
+- [`sort` of many files passes its memory](bug-sort-many-files-pass-memory.md)
 - [`sort -m` on many zstd files needs more scratch than their text](bug-sort-merge-scratch-doubles.md)
 - [`sort -o` fails in a user namespace on a file with an ACL](bug-sort-refuses-acl-in-container.md)
 - [`{ read header; sort; } < FILE` was refused](bug-sort-refuses-input-after-header.md)
+- [`sort -o` refuses some writable files](bug-sort-refuses-writable-output.md)
 - [`sort` needs twice the scratch that it states](bug-sort-scratch-exceeds-input.md)
+- [`sort -o` undid a `chmod`](bug-sort-undoes-chmod.md)
 - [A sound removal list with a CR inside a key is refused](bug-sound-removal-list-refused.md)
 - [A space in a WARC's name moved a CDX line's fields](bug-space-in-warc-name-shifts-columns.md)
 - [A leader with an old cluster file left an added host out of `--local` nights](bug-stale-leader-leaves-out-node.md)
 - [A stale mount on the leader's machine fails every shared job](bug-stale-leader-mount-fails-shared-job.md)
-- [A job never ends if a node does not know its leader](bug-stale-node-cannot-reach-added-leader.md)
+- [A job outlasted its patience if a node did not know its leader](bug-stale-node-cannot-reach-added-leader.md)
 - [`--report` kept last night's verdict](bug-stale-report-after-failed-submit.md)
+- [A stale S3 listing on the leader commits short](bug-stale-s3-listing-on-leader-commits-short.md)
 - [A very slow HTTPS upload is closed](bug-steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](bug-steady-slow-transfer-is-closed.md)
 - [Reads of several tables with long takedowns do not end](bug-takedown-lists-thrash-leader.md)
@@ -361,6 +401,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [On full disks, one takedown leaves no leader](bug-takedown-on-full-disks-stops-the-cluster.md)
 - [A long takedown kept the leader from answering](bug-takedown-starves-the-leader.md)
 - [One truncated file stops its node from freeing space](bug-truncated-file-pins-the-disk.md)
+- [Two machines with the same stale view confirm each other](bug-two-stale-machines-confirm-each-other.md)
 - [Two nodes without the mount fail every export](bug-two-unmounted-nodes-fail-export.md)
 - [A CDX type with two parameters spoils the URL](bug-type-with-two-parameters-spoils-url.md)
 - [A node that could not be dialled cost a job 49 s](bug-undiallable-node-costs-a-job.md)
