@@ -137,7 +137,7 @@ TEST(LostDisks, AKeepersLaterStateOfTheSameTermDoesNotUndoWritesSinceARollback) 
     keeper::Request request;
     request.set_epoch(term->epoch());
     request.set_founding(answer.founding());
-    *request.mutable_append()->mutable_previous() = answer.stamp();
+    set_stamp(request.mutable_append()->mutable_previous(), to_stamp(answer.stamp()));
     keeper::Entry* entry = request.mutable_append()->mutable_entry();
     set_stamp(entry->mutable_stamp(), {term->epoch(), answer.stamp().sequence() + 1});
     add_change(entry, "table", "abandoned");
