@@ -28,6 +28,14 @@ bool has_lifted_takedown(const Records& records, const std::string& table, const
   return !std::ranges::includes(takedowns_in_force(records, table), to_ids(files.takedowns()));
 }
 
+Ids takedowns_to_apply(const Records& records, const std::string& table, uint64_t reused_job) {
+  const pb::InputFiles reused = records.get<pb::InputFiles>("files", reused_job).value_or(pb::InputFiles());
+  Ids ids;
+  std::ranges::set_union(takedowns_in_force(records, table), to_ids(reused.takedowns()),
+                         std::back_inserter(ids));
+  return ids;
+}
+
 bool hides_matches(const pb::InputFiles& files, const pb::JobSpec& spec) {
   return files.removals_digest() != spec.removals_digest() && files.input().removed_lines() > 0;
 }

@@ -4,9 +4,9 @@
 
 #include "job/listed_keys.h"
 #include "job/versions.h"
+#include "leader/base_files.h"
 #include "leader/counting.h"
 #include "leader/table_changes.h"
-#include "leader/takedowns.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
 
@@ -279,7 +279,11 @@ const JobRun* JobQueue::find_run(uint64_t job) const {
 }
 
 void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string& error) {
-  pb::JobRecord record = context_.records.job(job);
+  end_unstarted(context_.records.job(job), state, error);
+}
+
+void JobQueue::end_unstarted(pb::JobRecord record, pb::JobState state, const std::string& error) {
+  const uint64_t job = record.id();
   invariant(find_run(job) == nullptr, "a job that has started ends itself");
   record.set_state(state);
   record.set_error(error);
@@ -371,6 +375,25 @@ void JobQueue::submit(const pb::Submit& request, const Call& call) {
   context_.inventories.refresh(context_.registry.nodes_up(), {request.job(), Counter::kLoad}, answer);
 }
 
+void JobQueue::choose_input(pb::JobRecord& record, bool has_upload) const {
+  const pb::JobSpec& spec = record.spec();
+  if (spec.input_kind() == pb::INPUT_UPLOAD && has_upload) {
+    record.set_chunks_job(record.id());
+  } else if (spec.input_kind() == pb::INPUT_DATASET) {
+    record.set_chunks_job(context_.records.dataset(spec.input()));
+    for (const std::string& name : spec.more_inputs()) {
+      const uint64_t load = context_.records.dataset(name);
+      if (load != record.chunks_job() && std::ranges::count(record.more_chunks_jobs(), load) == 0)
+        record.add_more_chunks_jobs(load);
+    }
+  } else if (spec.input_kind() == pb::INPUT_LOCAL) {
+    *record.mutable_local_nodes() = to_id_set(local_nodes(spec));
+    record.set_unstarted(true);
+  } else if (spec.input_kind() != pb::INPUT_SHARED) {
+    fail(Fault::kUsage, "there is no such kind of input");
+  }
+}
+
 pb::Accepted JobQueue::accept(const pb::Submit& request) {
   const uint64_t job = request.job();
   const pb::JobSpec& spec = request.spec();
@@ -391,28 +414,20 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   *record.mutable_spec() = spec;
   record.clear_loading_for();
   record.clear_loader_patience();
-  check_expected_version(record, spec);
-  check_memory(spec, request.upload());
-  record.set_state(pb::JOB_QUEUED);
-  const World& world = context_.registry.world();
-  record.set_nodes(static_cast<uint32_t>(world.nodes.size()));
-  if (const Ids takedowns = takedowns_in_force(context_.records, spec.table()); !takedowns.empty())
-    *record.mutable_takedowns() = to_id_set(takedowns);
-  if (spec.input_kind() == pb::INPUT_UPLOAD && upload) {
-    record.set_chunks_job(job);
-  } else if (spec.input_kind() == pb::INPUT_DATASET) {
-    record.set_chunks_job(context_.records.dataset(spec.input()));
-    for (const std::string& name : spec.more_inputs()) {
-      const uint64_t load = context_.records.dataset(name);
-      if (load != record.chunks_job() && std::ranges::count(record.more_chunks_jobs(), load) == 0)
-        record.add_more_chunks_jobs(load);
-    }
-  } else if (spec.input_kind() == pb::INPUT_LOCAL) {
-    *record.mutable_local_nodes() = to_id_set(local_nodes(spec));
-    record.set_unstarted(true);
-  } else if (spec.input_kind() != pb::INPUT_SHARED) {
-    fail(Fault::kUsage, "there is no such kind of input");
+  record.set_nodes(static_cast<uint32_t>(context_.registry.world().nodes.size()));
+  try {
+    choose_input(record, upload);
+    check_expected_version(record, spec);
+    check_memory(spec, request.upload());
+  } catch (const Error& error) {
+    // The upload was whole, so the verdict is kept with the spec, and holds for its request id.
+    if (upload) end_unstarted(record, pb::JOB_FAILED, error.what());
+    throw;
   }
+  record.set_state(pb::JOB_QUEUED);
+  if (const Ids takedowns = takedowns_to_apply(context_.records, spec.table(), request.base_job());
+      !takedowns.empty())
+    *record.mutable_takedowns() = to_id_set(takedowns);
   if (upload) {
     pb::Accepted not_yet;
     add_shortfall(context_.registry, job, request.upload(), *not_yet.mutable_shortfall());

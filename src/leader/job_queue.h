@@ -68,12 +68,14 @@ class JobQueue {
   void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
   void check_memory(const pb::JobSpec& spec, const pb::Dataset& upload);
   Ids local_nodes(const pb::JobSpec& spec) const;
+  void choose_input(pb::JobRecord& record, bool has_upload) const;
   void choose_nodes(pb::JobRecord& record) const;
   void start(Open& open);
   void start_jobs();
   Open* find_open(uint64_t job);
   pb::JobRecord loading_record(uint64_t job) const;
   void end_unstarted(uint64_t job, pb::JobState state, const std::string& error);
+  void end_unstarted(pb::JobRecord record, pb::JobState state, const std::string& error);
   bool is_running(uint64_t job) const;
   pb::JobState shown_state(uint64_t job) const;
   pb::JobView view(uint64_t job, bool with_report);
