@@ -62,8 +62,7 @@ bool has_parted(const keeper::Config& config, const CatalogState& state) {
 
 // Whether `config` has every gap of `other`, and then more.
 bool has_further_gap(const keeper::Config& config, const keeper::Config& other) {
-  const auto [own, others] =
-      std::ranges::mismatch(config.gaps(), other.gaps(), {}, &keeper::Gap::epoch, &keeper::Gap::epoch);
+  const auto [own, others] = std::ranges::mismatch(config.gaps(), other.gaps(), is_same_gap);
   return own != config.gaps().end() && others == other.gaps().end();
 }
 
@@ -192,6 +191,7 @@ void add_gap(keeper::Config& config, Stamp after, uint64_t epoch) {
   keeper::Gap& gap = *config.add_gaps();
   set_stamp(gap.mutable_after(), after);
   gap.set_epoch(epoch);
+  gap.set_id(static_cast<uint32_t>(random_id()));
 }
 
 void add_term(keeper::Config& config, Stamp first) {

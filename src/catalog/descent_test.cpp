@@ -153,5 +153,13 @@ TEST(Descent, AGapPassesOverWritesOnlyIfItWasMadeOnTheseHosts) {
   EXPECT_EQ(taken(answers), 2);
 }
 
+TEST(Descent, TwoRestoresOfOneBackupThatDrawTheSameEpochAreToldApart) {
+  const CatalogState backup = founded();
+  const CatalogState live = elect(backup, 1812);
+  const CatalogState given_up = elect(elect(backup, 1812), 3747);
+  EXPECT_EQ(taken(sound_keepers({live, live, live, given_up}), live), 1812);
+  EXPECT_TRUE(is_given_up(live.config, live.stamp, elect(backup, 1812).config.SerializeAsString()));
+}
+
 }  // namespace
 }  // namespace prefixsort

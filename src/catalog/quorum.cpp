@@ -140,6 +140,10 @@ std::string describe_refusal(std::string_view forgetful, std::string_view lost) 
       forgetful, lost);
 }
 
+bool is_same_gap(const keeper::Gap& one, const keeper::Gap& other) {
+  return one.epoch() == other.epoch() && one.id() == other.id();
+}
+
 bool is_given_up(const keeper::Config& config, Stamp stamp, const std::string& own_config) {
   if (own_config.empty()) {
     return std::ranges::any_of(config.gaps(), [&](const keeper::Gap& gap) {
@@ -148,8 +152,7 @@ bool is_given_up(const keeper::Config& config, Stamp stamp, const std::string& o
   }
   // Gaps are where histories fork, so it must have taken each of its own, and stopped before the next.
   const keeper::Config own = parse_config(own_config);
-  const auto [own_gap, gap] =
-      std::ranges::mismatch(own.gaps(), config.gaps(), {}, &keeper::Gap::epoch, &keeper::Gap::epoch);
+  const auto [own_gap, gap] = std::ranges::mismatch(own.gaps(), config.gaps(), is_same_gap);
   return own_gap != own.gaps().end() || (gap != config.gaps().end() && stamp > to_stamp(gap->after()));
 }
 

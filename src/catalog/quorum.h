@@ -45,6 +45,8 @@ Doubt find_doubt(const keeper::Config& config, const KeeperAnswers& answers);
 // Says what an operator can do about it, given their names.
 std::string describe_refusal(std::string_view forgetful, std::string_view lost);
 
+bool is_same_gap(const keeper::Gap& one, const keeper::Gap& other);
+
 // Whether a keeper with this stamp and this config of its own has writes that the catalogue has gone on
 // without.
 bool is_given_up(const keeper::Config& config, Stamp stamp, const std::string& own_config);

@@ -264,7 +264,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   const bool has_gap = is_new_etcd || may_pass_over_writes(known, asked);
   for (const auto& [node, answer] : asked) epoch = std::max(epoch, answer.promised_epoch() + 1);
   epoch = std::max(epoch, etcd_epoch + 1);
-  // The random part tells two gaps after the same write apart.
+  // The random part makes it rare that two gaps after the same write share an epoch.
   if (has_gap && !is_new && epoch < kLastEpochOfGap)
     epoch = std::max(epoch, known.age.stamp.epoch + kEpochsInGap + (random_id() % kEpochsInGap));
 
