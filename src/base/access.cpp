@@ -1,5 +1,6 @@
 #include "base/access.h"
 
+#include <fcntl.h>
 #include <linux/limits.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
@@ -81,6 +82,12 @@ bool may_be_stranger(uint32_t id, std::string_view kind) {
   return count != kNoId;
 }
 
+// Only a file's owner may ask for this, and root if the owner is inside its namespace.
+bool has_known_owner(const Path& old) {
+  const int descriptor = ::open(old.c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC);
+  return descriptor >= 0 && ::close(descriptor) == 0;
+}
+
 // The old group keeps its rights by name, or falls to the others if it has none. The new one gets only what
 // any of its members was sure to have.
 void hand_to_other_group(Acl& acl, gid_t old_group) {
@@ -100,13 +107,16 @@ void hand_to_other_group(Acl& acl, gid_t old_group) {
 
 void copy_access(const Path& old, const File& draft) {
   struct stat status{};
-  if (::stat(old.c_str(), &status) != 0) fail_to_copy(old);
+  struct stat of_draft{};
+  if (::stat(old.c_str(), &status) != 0 || ::fstat(draft.descriptor(), &of_draft) != 0) fail_to_copy(old);
   const bool is_folder = S_ISDIR(status.st_mode);
-  const uid_t owner = may_be_stranger(status.st_uid, "uid") ? kNoId : status.st_uid;
+  const uid_t owner = may_be_stranger(status.st_uid, "uid") && !has_known_owner(old) ? kNoId : status.st_uid;
   const gid_t group = may_be_stranger(status.st_gid, "gid") ? kNoId : status.st_gid;
   // Only root may give a file away, but any member may keep its group.
   const bool keeps_owner = owner != kNoId && ::fchown(draft.descriptor(), owner, kNoId) == 0;
-  const bool keeps_group = group != kNoId && ::fchown(draft.descriptor(), kNoId, group) == 0;
+  // An owner's old file and new one get their group in one way, from the account or from the folder.
+  const bool keeps_group = group == kNoId ? keeps_owner && of_draft.st_gid == status.st_gid
+                                          : ::fchown(draft.descriptor(), kNoId, group) == 0;
   mode_t mode = status.st_mode & (is_folder ? ALLPERMS : ACCESSPERMS);
   Acl acl = read_acl(old, kAccessAcl);
   // With an ACL the group's bits are its mask, and the kernel ignores one whose mask is empty.
