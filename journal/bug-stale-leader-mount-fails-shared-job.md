@@ -7,7 +7,7 @@ Found by a tester, a model, that tried the fixes.
 **Cause.** The leader lists first, and any listing that matched something was stored. The sound machines then counted as the faulty ones.
 
 **Fix.** Two more machines list at the same time, as *witnesses*. If both find other files, the lister is asked again. If it still finds its own, the input has not changed and its view is stale, so another machine lists.
-One witness that agrees, fails or hangs lets the listing stand. Input that is all in S3 has no mount, and gets no witnesses.
+One witness that agrees, fails or hangs lets the listing stand. [A later fix](bug-stale-s3-listing-on-leader-commits-short.md) counts votes, and covers S3.
 
 **Rejected.** Listing again after the sorts have failed. The input is fixed by then, and a file that was deleted meanwhile must fail the job.
 

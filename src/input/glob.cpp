@@ -11,8 +11,10 @@
 #include <clocale>
 #include <memory>
 
+#include "base/checksum.h"
 #include "base/disk_call.h"
 #include "base/error.h"
+#include "input/file_list.h"
 
 namespace prefixsort {
 namespace {
@@ -45,7 +47,9 @@ class Walker {
  public:
   Walker(const Roots& roots, const GlobVisitor& visit) : roots_(roots), visit_(visit) {}
 
-  void walk(std::string path, GlobSteps steps) const {
+  uint64_t folder_times() const { return folder_times_; }
+
+  void walk(std::string path, GlobSteps steps) {
     for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) path += "/" + steps[0];
     if (steps.empty()) return visit_file(path, AT_FDCWD, path.c_str(), false);
     if (steps[0] == "**") walk(path, steps.subspan(1));
@@ -53,14 +57,17 @@ class Walker {
   }
 
  private:
-  void walk_folder(const std::string& folder, GlobSteps steps) const {
+  void walk_folder(const std::string& folder, GlobSteps steps) {
     const std::string base = folder + "/";
     const DiskCall call(Storage::kInput);
     if (::access(base.c_str(), F_OK) != 0 && is_absent(errno)) return;
     const Roots::Place place = roots_.place_of(base);
     if (place == Roots::Place::kOutside) roots_.refuse(base);
     const std::unique_ptr<DIR, int (*)(DIR*)> entries(::opendir(base.c_str()), ::closedir);
-    if (!entries) refuse_unreadable(base);
+    if (!entries && is_absent(errno)) return;
+    struct stat status{};
+    if (!entries || ::fstat(::dirfd(entries.get()), &status) != 0) refuse_unreadable(base);
+    folder_times_ += checksum(base, listed_file({}, status).changed_ns);
     std::string path = base;
     while (const dirent* entry = next_entry(entries.get(), base)) {
       const std::string_view name = entry->d_name;
@@ -107,6 +114,7 @@ class Walker {
 
   const Roots& roots_;
   const GlobVisitor& visit_;
+  uint64_t folder_times_ = 0;
 };
 
 // Judges the part before any wildcard first, so that the answer does not depend on what exists outside.
@@ -156,12 +164,14 @@ std::vector<std::string> tidy_pattern(std::vector<std::string> steps) {
   return steps;
 }
 
-void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit) {
+uint64_t for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit) {
   if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos || pattern.size() >= PATH_MAX)
     fail(Fault::kBadInput, "the pattern '{:.200}' is not an absolute path", pattern);
   const std::vector<std::string> steps = tidy_pattern(split_path(pattern));
   check_stem(pattern, steps, roots);
-  Walker(roots, visit).walk("", steps);
+  Walker walker(roots, visit);
+  walker.walk("", steps);
+  return walker.folder_times();
 }
 
 }  // namespace prefixsort

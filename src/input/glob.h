@@ -30,6 +30,7 @@ using GlobVisitor = std::function<void(const std::string& path, const struct sta
 
 // Visits the regular files that an absolute shell pattern matches, in no order and perhaps repeatedly.
 // `**` spans any number of folders. Unlike glob(3), this holds no list of names and stays in the roots.
-void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit);
+// Returns a fingerprint of the times of the folders that it read, or 0 if it read none.
+uint64_t for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit);
 
 }  // namespace prefixsort

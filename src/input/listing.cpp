@@ -89,6 +89,8 @@ struct Listing::State {
   uint64_t fingerprint = 0;
   Members members{};
   uint64_t changes = 0;
+  uint64_t folder_times = 0;
+  uint64_t object_looks = 0;
   uint64_t newest_change_ns = 0;
   uint64_t newest_object_ns = 0;
   NameSketch sketch;
@@ -191,9 +193,9 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
     if (pattern.starts_with(kPathListMark))
       for_each_listed(pattern.substr(1), state->roots, add_file, add_object);
     else if (is_s3_url(pattern))
-      for_each_object(pattern, state->roots, add_object);
+      state->object_looks += for_each_object(pattern, state->roots, add_object);
     else
-      for_each_match(pattern, state->roots, add_file);
+      state->folder_times += for_each_match(pattern, state->roots, add_file);
     if (!matched) state->unmatched = pattern;
     if (oldest) state->oldest_by_pattern.push_back(*oldest);
   }
@@ -213,6 +215,8 @@ uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
 const Members& Listing::members() const { return state_->members; }
 uint64_t Listing::changes() const { return state_->changes; }
+uint64_t Listing::folder_times() const { return state_->folder_times; }
+bool Listing::is_one_look() const { return state_->folder_times == 0 && state_->object_looks <= 1; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 uint64_t Listing::newest_object_ns() const { return state_->newest_object_ns; }
 const NameSketch& Listing::sketch() const { return state_->sketch; }

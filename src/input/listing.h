@@ -48,9 +48,11 @@ class Listing {
           const ListingCutoff& cutoff = {});
 
   uint64_t files() const;
-  uint64_t bytes() const;        // on disk
-  uint64_t fingerprint() const;  // of every name, size, and modification time or ETag
-  uint64_t changes() const;      // of every inode's time of change
+  uint64_t bytes() const;         // on disk
+  uint64_t fingerprint() const;   // of every name, size, and modification time or ETag
+  uint64_t changes() const;       // of every inode's time of change
+  uint64_t folder_times() const;  // of the folders that were read
+  bool is_one_look() const;       // so nothing can have moved past it
   uint64_t newest_change_ns() const;
   uint64_t newest_object_ns() const;
   const Members& members() const;

@@ -20,15 +20,17 @@ bool key_matches(GlobSteps steps, std::string_view key) {
 }
 
 // Lists one level at a time, so that it never lists a folder which cannot match.
-void walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVisitor& visit) {
+uint64_t walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVisitor& visit) {
   for (; steps.size() > 1 && !has_wildcard(steps[0]); steps = steps.subspan(1)) folder.key += steps[0] + "/";
   roots.check(folder);
   if (!has_wildcard(steps[0])) {
     if (const std::optional<S3Object> object = find_object(folder + steps[0])) visit(*object);
-    return;
+    return 1;
   }
   const std::string stem = steps[0].substr(0, steps[0].find_first_of(kWildcards));
+  uint64_t looks = 0;
   list_objects(folder + stem, {.recursive = steps[0] == "**"}, [&](const S3Page& page) {
+    looks += page.is_steady ? 1 : 2;
     for (const S3Object& object : page.objects) {
       // A key that ends in a slash only marks a folder.
       if (object.url.key.ends_with('/') || !key_matches(steps, object.url.key.substr(folder.key.size())))
@@ -39,10 +41,11 @@ void walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVisitor
     for (const S3Url& inner : page.folders) {
       const std::string name = inner.key.substr(folder.key.size(), inner.key.size() - folder.key.size() - 1);
       if (steps.size() > 1 && step_matches(steps[0], name.c_str()))
-        walk(inner, steps.subspan(1), roots, visit);
+        looks += walk(inner, steps.subspan(1), roots, visit);
     }
     return true;
   });
+  return looks;
 }
 
 // Takes the keys that it finds out of `keys`, which are in one folder.
@@ -61,7 +64,7 @@ void find_by_listing(const S3Url& folder, std::set<std::string>& keys, const Obj
 
 }  // namespace
 
-void for_each_object(const std::string& pattern, const Roots& roots, const ObjectVisitor& visit) {
+uint64_t for_each_object(const std::string& pattern, const Roots& roots, const ObjectVisitor& visit) {
   const S3Url url = S3Url::parse(pattern);
   if (url.key.empty() || url.key.ends_with('/'))
     fail(Fault::kBadInput, "{} is a folder; to read its objects, give the pattern '{}*'", pattern,
@@ -69,7 +72,7 @@ void for_each_object(const std::string& pattern, const Roots& roots, const Objec
   // Unlike in a path, a step may be empty: "a//b" and "a/b" are different keys.
   std::vector<std::string> steps;
   for (const auto step : std::views::split(url.key, '/')) steps.emplace_back(step.begin(), step.end());
-  walk({url.bucket}, tidy_pattern(std::move(steps)), roots, visit);
+  return walk({url.bucket}, tidy_pattern(std::move(steps)), roots, visit);
 }
 
 std::string for_each_named_object(const std::vector<std::string>& urls, const Roots& roots,

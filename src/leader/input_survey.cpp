@@ -112,8 +112,8 @@ void InputSurvey::advance() {
   } else if (!listers.empty()) {
     // What hangs on a node may be another mount, so it is only the last to be asked.
     const NodeId lister = std::ranges::min(listers, {}, [&](NodeId node) {
-      return std::tuple(!job_.world.nodes[node].can_list(),
-                        job_.world.machine(node) == job_.world.machine(stale_), node != job_.leader);
+      return std::tuple(!job_.world.nodes[node].can_list(), is_overruled_ ? witnesses_->doubt(node) : 0,
+                        node != job_.leader);
     });
     ask(lister);
     if (!witnesses_) witnesses_.emplace(job_, lister, listers);
@@ -125,14 +125,15 @@ void InputSurvey::advance() {
 
 // Drops the listing if it is stale.
 bool InputSurvey::awaits_witnesses() {
-  if (stale_ != kNoNode || unlisted_.empty()) return false;
+  if (is_overruled_ || unlisted_.empty()) return false;
   const auto& [lister, listed] = *listed_.begin();
   const ListingWitnesses::Verdict verdict = witnesses_->judge(listed.listing());
   if (verdict == ListingWitnesses::Verdict::kStale) {
-    stale_ = lister;
+    is_overruled_ = true;
     job_.context.host.log("listing_overruled",
-                          "{} lists other files than two other machines; check its mounts",
-                          job_.world.nodes[stale_].name);
+                          "{} lists other files than other machines; unless the input is changing, check its "
+                          "mounts and caches",
+                          job_.world.nodes[lister].name);
     listed_.clear();
   }
   return verdict == ListingWitnesses::Verdict::kOpen;

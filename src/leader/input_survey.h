@@ -49,7 +49,7 @@ class InputSurvey {
   Listings fixed_;   // stored, and kept for their samples while other nodes have yet to list
   std::optional<std::map<NodeId, pb::CompareListings>> unconfirmed_;  // of `listed_`
   std::optional<ListingWitnesses> witnesses_;
-  NodeId stale_ = kNoNode;  // whose listing they have overruled
+  bool is_overruled_ = false;  // they have had the first listing dropped
   bool has_renewed_ = false;
   bool guessed_ = false;
   std::set<NodeId> listing_;                                         // whose calls are open

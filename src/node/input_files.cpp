@@ -1,8 +1,8 @@
 #include "node/input_files.h"
 
 #include <fmt/ranges.h>
-#include <chrono>
 
+#include "input/settled_listing.h"
 #include "input/tmpfs_contents.h"
 #include "job/known_files.h"
 #include "node/common_files.h"
@@ -10,11 +10,6 @@
 
 namespace prefixsort {
 namespace {
-
-uint64_t now_ns() {
-  return static_cast<uint64_t>(
-      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count());
-}
 
 FileLister lister_of(NodeContext& node, const FileLister::Patterns& patterns, bool local) {
   return {node, patterns, local ? std::optional(node.self.node) : std::nullopt};
@@ -102,22 +97,24 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
     compare_listings(node, request.patterns(), request.compare());
     return {};
   }
-  const uint64_t began_ns = now_ns();
-  const Listing files = lister_of(node, request.patterns(), request.local()).list();
+  const FileLister lister = lister_of(node, request.patterns(), request.local());
+  const TimedListing timed =
+      request.as_witness() ? TimedListing{lister.list()} : settle_listing([&] { return lister.list(); });
+  const Listing& files = timed.files;
   pb::ListedInput listed;
   listed.set_unmatched(files.unmatched());
   pb::FileListing& listing = *listed.mutable_listing();
   listing.set_fingerprint(files.fingerprint());
+  listing.set_newest_object_ns(files.newest_object_ns());
   if (request.as_witness()) return listed;
   listing.set_node(node.self.node);
   listing.set_files(files.files());
   listing.set_changes(files.changes());
-  listing.set_newest_object_ns(files.newest_object_ns());
   listing.set_sketch(files.sketch().bytes());
   listing.set_names(shortened(files.describe()));
   listing.mutable_members()->Assign(files.members().begin(), files.members().end());
-  listing.set_began_ns(began_ns);
-  listing.set_listed_ns(now_ns());
+  listing.set_began_ns(timed.began_ns);
+  listing.set_listed_ns(timed.ended_ns);
   if (request.local()) {
     add_samples(files, listed);
   } else {

@@ -276,11 +276,11 @@ void list_objects(const S3Url& prefix, const S3ListOptions& options,
     // A listing has no checksum, so it counts once it has come twice. One that keeps changing is taken as it
     // is. So is the token of a server that makes a new one each time.
     std::set<std::string> tokens = {text_of(listing, "NextContinuationToken")};
-    for (int tries = kMostListings; tries > 1; --tries) {
+    for (int tries = kMostListings; tries > 1 && !page.is_steady; --tries) {
       listing = ask(request, "ListBucketResult");
       const S3Page earlier = std::exchange(page, to_page(prefix.bucket, listing));
       const bool is_repeated = !tokens.insert(text_of(listing, "NextContinuationToken")).second;
-      if (page == earlier && (is_repeated || tokens.size() > 2)) break;
+      page.is_steady = page == earlier && (is_repeated || tokens.size() > 2);
     }
     if (!take(page) || page.is_last) return;
     const std::string token = text_of(listing, "NextContinuationToken");

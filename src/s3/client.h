@@ -24,6 +24,7 @@ struct S3Page {
   std::vector<S3Object> objects;
   std::vector<S3Url> folders;
   bool is_last = true;
+  bool is_steady = false;  // it came twice alike
 
   bool operator==(const S3Page&) const = default;
 };
