@@ -1,7 +1,6 @@
 #include "leader/listing_witnesses.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "input/path_list.h"
 #include "protocol/names.h"
@@ -10,8 +9,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kWitnessesOfFiles = 2;
-
 bool names_objects(const std::string& pattern) {
   return is_s3_url(pattern.substr(pattern.starts_with(kPathListMark) ? 1 : 0));
 }
@@ -19,10 +16,7 @@ bool names_objects(const std::string& pattern) {
 }  // namespace
 
 ListingWitnesses::ListingWitnesses(RunningJob& job, NodeId lister, const std::vector<NodeId>& candidates)
-    : job_(job),
-      lister_(lister),
-      candidates_(candidates),
-      has_objects_(std::ranges::any_of(inputs_of(job.record.spec()), names_objects)) {
+    : job_(job), lister_(lister), candidates_(candidates) {
   // A mount may hang, and that wait should not come after the lister's.
   if (!std::ranges::all_of(inputs_of(job.record.spec()), names_objects)) ask_witnesses();
 }
@@ -30,14 +24,11 @@ ListingWitnesses::ListingWitnesses(RunningJob& job, NodeId lister, const std::ve
 void ListingWitnesses::ask_witnesses() {
   has_asked_ = true;
   std::set<uint32_t> machines = {job_.world.machine(lister_)};
-  std::vector<NodeId> chosen;
   for (const NodeId node : candidates_) {
     if (job_.world.up(node) && job_.world.nodes[node].can_list() &&
         machines.insert(job_.world.machine(node)).second)
-      chosen.push_back(node);
+      ask(node);
   }
-  if (!has_objects_) chosen.resize(chosen.size() < kWitnessesOfFiles ? 0 : kWitnessesOfFiles);
-  for (const NodeId node : chosen) ask(node);
 }
 
 void ListingWitnesses::ask(NodeId node) {
@@ -71,30 +62,27 @@ ListingWitnesses::Verdict ListingWitnesses::judge(const pb::FileListing& listing
     const std::optional<View>& again = answers_[lister_].view;
     return again && again->fingerprint == listing.fingerprint() ? Verdict::kStale : Verdict::kStands;
   }
-  using Weight = std::pair<size_t, uint64_t>;  // votes, and the time of the newest object
-  Weight own(1, listing.newest_object_ns());
-  std::map<uint64_t, Weight> others;
-  size_t awaited = 0;
-  size_t dissenters = 0;
+  std::vector<View> views = {{listing.fingerprint(), listing.newest_object_ns()}};
+  size_t voters = 1;
   for (const auto& [node, answer] : answers_) {
-    if (is_awaited(node)) ++awaited;
-    if (!answer.view) continue;
-    if (answer.view->fingerprint == listing.fingerprint()) {
-      ++own.first;
-    } else {
-      Weight& weight = others[answer.view->fingerprint];
-      weight = {weight.first + 1, answer.view->newest_object_ns};
-      ++dissenters;
-    }
+    if (answer.view) views.push_back(*answer.view);
+    if (answer.view || is_awaited(node)) ++voters;
   }
-  // One witness of files cannot overrule.
-  if (own.first + (has_objects_ ? 0 : 1) > dissenters + awaited) return Verdict::kStands;
-  const auto best = std::ranges::max_element(others, {}, [](const auto& other) { return other.second; });
-  const bool is_outvoted = best != others.end() && best->second.first > own.first + awaited;
-  if (awaited > 0 && !is_outvoted) return Verdict::kOpen;
-  likeliest_ = best->first;
-  if (best->second > own) return Verdict::kStale;
-  if (own.first > 1 || dissenters < 2) return Verdict::kStands;
+  std::map<uint64_t, size_t> votes;
+  for (const View& view : views) ++votes[view.fingerprint];
+  const size_t own_votes = votes.extract(listing.fingerprint()).mapped();
+  if (2 * own_votes > voters) return Verdict::kStands;
+  if (votes.empty()) return Verdict::kOpen;
+  likeliest_ = std::ranges::max_element(votes, {}, [](const auto& one) { return one.second; })->first;
+  if (2 * votes[likeliest_] > voters) return Verdict::kStale;
+  if (views.size() < voters) return Verdict::kOpen;
+  // Sound machines differ while input arrives, and stale ones do not, so only a majority counts.
+  if (const View newest = std::ranges::max(views, {}, &View::newest_object_ns);
+      newest.newest_object_ns > listing.newest_object_ns()) {
+    likeliest_ = newest.fingerprint;
+    return Verdict::kStale;
+  }
+  if (2 * own_votes == voters) return Verdict::kStands;
   ask(lister_);
   return Verdict::kOpen;
 }

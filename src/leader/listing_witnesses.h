@@ -6,17 +6,13 @@
 
 namespace prefixsort {
 
-// Has other machines list shared input too, since its lister's mount or cache may be stale. The listing
-// stands if most agree with it. It is stale if another has more votes, or as many and a newer object. If all
-// differ, it is stale if its lister still finds the same: so the input itself has not changed.
-//
-// Two witnesses do for files, as each sort shows what older files the listing lacks. An object's date may be
-// long before its arrival, so no sort can tell. For those every machine is a witness.
+// Has every other machine list shared input too, since its lister's mount or cache may be stale. The sorts
+// would take what it lacks for late arrivals. If most machines find the same files, that decides. If not, the
+// listing is stale if another has a newer object, or if most differ while its lister still finds the same.
 class ListingWitnesses {
  public:
   enum class Verdict : uint8_t { kOpen, kStands, kStale };
 
-  // Asks the first of `candidates` that will do.
   ListingWitnesses(RunningJob& job, NodeId lister, const std::vector<NodeId>& candidates);
 
   Verdict judge(const pb::FileListing& listing);
@@ -40,10 +36,9 @@ class ListingWitnesses {
   RunningJob& job_;
   NodeId lister_;
   const std::vector<NodeId> candidates_;
-  const bool has_objects_;
   bool has_asked_ = false;
   std::map<NodeId, Answer> answers_;
-  std::optional<uint64_t> likeliest_;  // of the witnesses' fingerprints
+  uint64_t likeliest_ = 0;  // of the witnesses' fingerprints
 };
 
 }  // namespace prefixsort

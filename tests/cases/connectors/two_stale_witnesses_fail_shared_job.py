@@ -1,0 +1,31 @@
+"""Two machines of seven, n0 and n1, have restarted without the mount, and see an old file that lies under the
+mount point. The leader and four more see the shared folder. A machine that sees other files leaves its share
+to the rest, so the job must commit. In the control, the two machines are n5 and n6."""
+
+from pathlib import Path
+
+from cases.rig.basics import ROOT
+from cases.rig.inputs import url_text, write
+from cases.rig.local import LocalCluster
+
+
+def show(control):
+    shared, bare = Path(ROOT, "data", "shared"), Path(ROOT, "bare")
+    write(bare / "old", [url_text("old", 100)])
+    for number in range(4):
+        write(shared / f"f{number}", [url_text(str(number), 5000)])
+    c = LocalCluster(7, inputs=[shared.parent])
+    stale = ("n5", "n6") if control else ("n0", "n1")
+
+    def restart(name):
+        c.restart_gently(name, [(bare, shared)] if name in stale else [])
+
+    for name in stale:
+        restart(name)
+    while (leader := c.leader()) in stale:
+        restart(leader)
+    status, _, said = c.attempt("submit", "t", "--shared", shared / "*", "--patience", "40s")
+    if status != 0:
+        return True, f"exit {status}: {said[-500:]}; {leader} logs {c.log_lines(leader, 'overruled')}"
+    count = len(c.keys("t"))
+    return count != 20_000, f"committed {count} keys"
