@@ -41,11 +41,21 @@ bool has_no_writer(int descriptor) {
          ::fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
 }
 
+// No call tells how a file system rounds its times, but their last digits do. FAT has steps of two seconds.
+uint64_t longest_step_ns(uint64_t time_ns) {
+  constexpr uint64_t kSecondNs = 1'000'000'000;
+  if (time_ns % (2 * kSecondNs) == 0) return 2 * kSecondNs;
+  uint64_t step_ns = 1;
+  while (step_ns < kSecondNs && time_ns % (10 * step_ns) == 0) step_ns *= 10;
+  return step_ns;
+}
+
 void await_next_tick(const FileState& state) {
-  constexpr std::chrono::milliseconds kLongestTick(10);
+  constexpr std::chrono::milliseconds kLongestKernelTick(10);
+  const auto tick = std::chrono::nanoseconds(longest_step_ns(state.changed_ns)) + kLongestKernelTick;
   const auto age =
       std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(state.changed_ns);
-  if (std::chrono::abs(age) < kLongestTick) std::this_thread::sleep_for(kLongestTick - age);
+  if (std::chrono::abs(age) < tick) std::this_thread::sleep_for(tick - age);
 }
 
 // A write sets the times as it begins, so this waits for the lock that a long one holds. A mapping sets them

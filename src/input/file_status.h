@@ -21,7 +21,11 @@ struct FileState {
 std::optional<FileState> state_of(int descriptor);
 std::optional<FileState> state_of(const Path& path);
 
-// File times advance in ticks, so a write in the tick of the last one may leave them as they are.
+// The most by which a file system may have rounded this time down.
+uint64_t longest_step_ns(uint64_t time_ns);
+
+// File times advance in ticks, of up to two seconds, so a write in the tick of the last one may leave them as
+// they are.
 void await_next_tick(const FileState& state);
 
 // False, with the reason in errno, if the file has a writer or this process cannot tell.

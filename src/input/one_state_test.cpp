@@ -41,6 +41,16 @@ TEST_F(OneStateTest, AFileThatIsRewrittenWhileItIsReadIsRefused) {
   });
 }
 
+TEST(FileTimes, ARoundedOneIsTrustedOnlyOnceItsStepHasPassed) {
+  using std::chrono::nanoseconds;
+  const auto now = [] { return nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count(); };
+  for (const int64_t step_ns : {10'000'000, 1'000'000'000, 2'000'000'000}) {
+    const int64_t time_ns = now() / step_ns * step_ns;
+    await_next_tick({.changed_ns = static_cast<uint64_t>(time_ns)});
+    EXPECT_GE(now(), time_ns + step_ns);
+  }
+}
+
 TEST_F(OneStateTest, AClientsFileIsDigestedAndStoredInOneState) {
   const std::vector<FixedFile> files = fix_files({write("a", "old\n")});
   const InputFile open = files[0].open();
