@@ -26,6 +26,15 @@ def test_an_open_file_is_sorted_in_place(tmp_path, words):
     assert (tmp_path / "file").read_bytes() == lines
 
 
+@pytest.mark.parametrize("words", ["a b 1<>b", "a - <b 1<>b", "b a >>b"])
+def test_a_merge_may_print_over_an_input(tmp_path, words):
+    lines = [b"%08d\n" % number for number in range(1_500_000)]
+    (tmp_path / "a").write_bytes(b"".join(lines[::2]))
+    (tmp_path / "b").write_bytes(old := b"".join(lines[1::2]))
+    shell(f'"$0" sort -m {words}', tmp_path)
+    assert (tmp_path / "b").read_bytes() == (old if ">>" in words else b"") + b"".join(lines)
+
+
 def test_an_open_file_is_emptied_only_by_a_sort_that_gets_to_its_output(tmp_path):
     (tmp_path / "file").write_bytes(b"old\n")
     (tmp_path / "bad.gz").write_bytes(b"\x1f\x8b\x08 damaged")

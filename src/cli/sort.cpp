@@ -8,6 +8,7 @@
 #include <fstream>
 #include <iostream>
 #include <memory>
+#include <utility>
 
 #include "base/error.h"
 #include "base/size.h"
@@ -22,9 +23,12 @@ namespace {
 
 constexpr size_t kMostDefaultThreads = 32;
 constexpr size_t kMostThreads = 256;
+constexpr uint64_t kNamesShare = 32;  // of the memory
+constexpr uint64_t kBytesPerOperand = 96;
 
 struct Arguments {
   SortOptions options;
+  std::vector<std::string> files;
   std::string memory;
   bool merge = false;
   std::string check;  // how to report disorder; empty unless checking
@@ -49,20 +53,18 @@ uint64_t parse_memory(std::string_view text) {
 }
 
 // The names in a list that `find -print0` wrote.
-std::vector<Path> read_file_names(const std::string& list) {
+void read_file_names(const std::string& list, FileNames& paths) {
   std::ifstream file;
   if (list != "-") file.open(list, std::ios::binary);
   std::istream& names = list == "-" ? std::cin : file;
-  std::vector<Path> paths;
   for (std::string name; std::getline(names, name, '\0');) {
     if (name.empty() || name == "-")
       fail(Fault::kUsage, "--files0-from: name {} in {} is \"{}\", which is no file", paths.size() + 1, list,
            name);
-    paths.emplace_back(name);
+    paths.add(name);
   }
   if (!names.eof()) fail(Fault::kUsage, "--files0-from: cannot read {}: {}", list, describe_errno(errno));
-  if (paths.empty()) fail(Fault::kUsage, "--files0-from: {} names no file", list);
-  return paths;
+  if (paths.size() == 0) fail(Fault::kUsage, "--files0-from: {} names no file", list);
 }
 
 void complete(Arguments& arguments) {
@@ -70,8 +72,7 @@ void complete(Arguments& arguments) {
   options.compress_scratch = !arguments.compress_program.empty();
   arguments.check_quietly =
       arguments.check_quietly || arguments.check == "quiet" || arguments.check == "silent";
-  if (!arguments.files_from.empty()) options.inputs = read_file_names(arguments.files_from);
-  if (options.inputs.empty()) options.inputs = {"-"};
+  if (arguments.files.empty() && arguments.files_from.empty()) arguments.files = {"-"};
   if (options.scratch_folders.empty()) {
     const char* const folder = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe): no threads yet
     options.scratch_folders = {folder != nullptr && *folder != '\0' ? folder : "/tmp"};
@@ -87,18 +88,30 @@ void run(Arguments& arguments) {
   complete(arguments);
   // Large buffers of one phase must go back to the system before the next phase takes its own.
   ::mallopt(M_MMAP_THRESHOLD, 512 << 10);  // NOLINT(concurrency-mt-unsafe): no threads yet
-  const SortOptions& options = arguments.options;
+  SortOptions& options = arguments.options;
+  FileNames names(options.memory_bytes / kNamesShare, options.scratch_folders.front());
+  if (!arguments.files_from.empty()) read_file_names(arguments.files_from, names);
+  uint64_t operand_bytes = 0;  // which the kernel and the parser keep
+  for (const std::string& name : std::exchange(arguments.files, {})) {
+    names.add(name);
+    operand_bytes += name.size() + kBytesPerOperand;
+  }
+  names.seal();
+  ::malloc_trim(0);
+  options.memory_bytes -= names.memory_bytes() + std::min(operand_bytes, options.memory_bytes / 4);
   if (!arguments.check.empty() || arguments.check_quietly) {
-    if (options.inputs.size() > 1)
-      fail(Fault::kUsage, "-c checks one file, so {} is one too many", options.inputs[1].string());
-    check_files(options);
+    FileNames::Reader all(names);
+    all.next();
+    if (const std::optional<Path> second = all.next())
+      fail(Fault::kUsage, "-c checks one file, so {} is one too many", second->string());
+    check_files(names, options);
   } else if (arguments.merge) {
-    merge_files(options);
+    merge_files(names, options);
   } else {
-    sort_files(options);
+    sort_files(names, options);
   }
   // A file is read by position, but the next command on the same input must find it used up.
-  if (std::ranges::count(options.inputs, "-") > 0) ::lseek(STDIN_FILENO, 0, SEEK_END);
+  if (names.has_standard_input()) ::lseek(STDIN_FILENO, 0, SEEK_END);
 }
 
 // As in GNU sort, 1 is only for disorder, and any other trouble gives 2, as wrong usage does.
@@ -130,7 +143,7 @@ void define_sort(CLI::App& program) {
   command->set_help_flag("--help", "Print this help message and exit");  // GNU's -h is an ordering
   command->set_version_flag("--version", PREFIXSORT_VERSION);
   CLI::Option* files =
-      add_file_operands(*command, options.inputs, "Plain, gzip or zstd; none, or -, is standard input");
+      add_file_operands(*command, arguments->files, "Plain, gzip or zstd; none, or -, is standard input");
   command->add_option("--files0-from", arguments->files_from, "Read the files named here, each ended by NUL")
       ->type_name("FILE")
       ->excludes(files);
@@ -172,7 +185,10 @@ void define_sort(CLI::App& program) {
       ->type_name("PROGRAM")
       ->take_last();
   command->add_flag("--skip-cdx-header", options.skip_header, "Drop the header lines of CDX and CDXJ files");
-  command->callback([arguments] { run_with_gnu_exit_codes(*arguments); });
+  command->callback([arguments, files] {
+    files->clear();  // its copy of the names
+    run_with_gnu_exit_codes(*arguments);
+  });
 }
 
 const Command sort_command(define_sort, "sort");

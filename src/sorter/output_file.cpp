@@ -31,6 +31,14 @@ constexpr size_t kLeastMappedBytes = 256 << 10;
        number == ENOSPC ? "; free some space and try again" : "");
 }
 
+// Copying over the file would work, but then a kill would spoil it. So that is the user's choice.
+[[noreturn]] void fail_to_replace(const Path& path) {
+  if (errno != EBUSY && errno != EPERM) fail_to_write(path);
+  const char* const cause = errno == EBUSY ? "it is mounted on its own" : "its folder does not allow that";
+  fail(Fault::kDisk, "cannot replace {0} atomically: {1}; to overwrite it in place, use -o /dev/fd/3 3<>{0}",
+       path.string(), cause);
+}
+
 File adopt(int descriptor, const Path& path) {
   if (descriptor < 0) fail_to_write(path);
   return {descriptor, path};
@@ -71,13 +79,6 @@ bool copy_to_mapping(char* out, uint64_t offset, std::string_view bytes) {
   return is_ready;
 }
 
-bool is_among(const Path& file, const std::vector<Path>& inputs) {
-  return std::ranges::any_of(inputs, [&](const Path& input) {
-    std::error_code missing;
-    return std::filesystem::equivalent(input == "-" ? "/dev/stdin" : input, file, missing);
-  });
-}
-
 Path draft_name_for(const Path& target) {
   return target.parent_path() / fmt::format(".prefixsort-{}-{}.tmp", ::getpid(), unix_ms());
 }
@@ -93,7 +94,8 @@ OutputFile::OutputFile(const Path& path, const Path& scratch) {
   struct stat old{};
   const bool exists = ::stat(path.c_str(), &old) == 0;
   if (!exists && errno != ENOENT) fail_to_write(path);
-  const Path target = follow_links(std::filesystem::absolute(path));
+  // It stays relative, since the account may have no right to search the folders above.
+  const Path target = follow_links("." / path);
   if (exists && (!S_ISREG(old.st_mode) || std::filesystem::is_symlink(target))) {
     file_ = adopt(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path);
     if (S_ISREG(old.st_mode) && old.st_size > 0) open_file_ = std::exchange(file_, File::temporary(scratch));
@@ -195,8 +197,8 @@ void OutputFile::fill(const Claim& claim) const {
   }
 }
 
-void OutputFile::commit(const std::vector<Path>& inputs) {
-  if (open_file_.is_open()) copy_to_open_file(is_among(open_file_.path(), inputs));
+void OutputFile::commit(const FileNames& inputs) {
+  if (open_file_.is_open()) copy_to_open_file(inputs.lead_to(open_file_.path()));
   if (target_.empty()) return;
   mapping_.reset();
   if (::ftruncate(file_.descriptor(), static_cast<off_t>(claimed_bytes_)) != 0) fail_to_write(file_.path());
@@ -204,14 +206,14 @@ void OutputFile::commit(const std::vector<Path>& inputs) {
   if (::close(::dup(file_.descriptor())) != 0) fail_to_write(file_.path());
   // Its owner may have changed who has access while the sort ran.
   if (std::filesystem::is_regular_file(target_)) copy_access(target_, file_);
-  if (is_among(target_, inputs)) file_.sync();
+  if (inputs.lead_to(target_)) file_.sync();
   if (draft_name_.empty()) {
     draft_name_ = draft_name_for(target_);
     const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
     if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, draft_name_.c_str(), AT_SYMLINK_FOLLOW) != 0)
       fail_to_write(file_.path());
   }
-  if (::rename(draft_name_.c_str(), target_.c_str()) != 0) fail_to_write(file_.path());
+  if (::rename(draft_name_.c_str(), target_.c_str()) != 0) fail_to_replace(file_.path());
   draft_name_.clear();
 }
 

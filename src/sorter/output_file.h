@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <memory>
 #include <string_view>
-#include <vector>
 
 #include "base/file.h"
+#include "sorter/file_names.h"
 
 namespace prefixsort {
 
@@ -31,7 +31,7 @@ class OutputFile {
   void fill(const Claim& claim) const;
 
   // Puts the draft in place. If it replaces one of the inputs, it is first made to survive a power cut.
-  void commit(const std::vector<Path>& inputs);
+  void commit(const FileNames& inputs);
 
   static constexpr uint64_t kFillMemoryBytes = 2 << 20;  // resident during each `fill`
 

@@ -21,9 +21,10 @@ std::optional<uint64_t> regular_file_bytes(const Path& path) {
 
 }  // namespace
 
-SharedInput::SharedInput(const std::vector<Path>& paths) : files_(open_files(paths)) {
-  for (const Path& path : paths) {
-    const std::optional<uint64_t> bytes = regular_file_bytes(path);
+SharedInput::SharedInput(const FileNames& names) : names_(names) {
+  for (FileNames::Reader all(names); const std::optional<Path> path = all.next();) {
+    open_files({*path});  // only checks it
+    const std::optional<uint64_t> bytes = regular_file_bytes(*path);
     expected_bytes_ = bytes && expected_bytes_ ? std::optional(*expected_bytes_ + *bytes) : std::nullopt;
   }
 }
@@ -35,14 +36,22 @@ InputPieces SharedInput::pieces() {
 InputPieces SharedInput::whole_files() {
   return [this] {
     const std::scoped_lock lock(mutex_);
-    return files_();
+    return next_file();
   };
+}
+
+std::optional<InputPiece> SharedInput::next_file() {
+  while (const std::optional<Path> path = names_.next()) {
+    if (*path != "-" || !std::exchange(took_standard_input_, true))
+      return InputPiece{FixedFile{*path}.open()};
+  }
+  return std::nullopt;
 }
 
 // A compressed file is cut too: its first piece gets all of its lines, and the others none.
 std::optional<InputPiece> SharedInput::next_piece() {
   const std::scoped_lock lock(mutex_);
-  if (!rest_) rest_ = files_();
+  if (!rest_) rest_ = next_file();
   if (!rest_) return std::nullopt;
   if (rest_->begin == 0) rest_end_ = rest_->file.size();  // 0 for a pipe
   if (rest_->begin + kPieceBytes >= rest_end_) return std::exchange(rest_, std::nullopt);

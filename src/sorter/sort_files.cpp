@@ -38,8 +38,17 @@ uint64_t left_beside(size_t cursors, uint64_t memory_bytes) {
   return memory_bytes - std::min(memory_bytes, cursors * SortedTextCursor::kMemoryBytes);
 }
 
-// More inputs than can be open at once are merged in groups, through scratch runs.
-void merge_in_groups(SharedInput& input, size_t most_open, OutputFile& output, const SortOptions& options) {
+// As with `1<> FILE` or `>> FILE`. A merge in one pass would then read its own output.
+bool prints_over_input(const FileNames& names, const SortOptions& options) {
+  std::error_code irregular;
+  return options.output.empty() && std::filesystem::file_size("/dev/stdout", irregular) > 0 && !irregular &&
+         names.lead_to("/dev/stdout");
+}
+
+// More inputs than can be open at once are merged in groups, through scratch runs. All are read before any
+// output is written.
+void merge_in_groups(SharedInput& input, size_t count, size_t most_open, OutputFile& output,
+                     const SortOptions& options) {
   constexpr size_t kLeastGroup = 16;
   // Only one thread's zstd window comes on top of the limit, so the others' must fit into it.
   constexpr uint64_t kThreadBytes = kMostWindowBytes + (kLeastGroup * SortedTextCursor::kMemoryBytes);
@@ -50,7 +59,7 @@ void merge_in_groups(SharedInput& input, size_t most_open, OutputFile& output, c
   const size_t share = std::min(most_open / threads, thread_bytes / SortedTextCursor::kMemoryBytes);
   ScratchRuns store(options.scratch_folders, 0, threads, options.compress_scratch);
   const size_t group_size = std::min(options.batch_size, std::max<size_t>(share, 3) - 2);  // less a writer's
-  std::vector<Run> runs((options.inputs.size() + group_size - 1) / group_size);
+  std::vector<Run> runs((count + group_size - 1) / group_size);
   Crew().share(runs.size(), threads, [&](size_t group) {
     SortedInputs inputs(input.whole_files(), group_size, left_beside(group_size + 2, thread_bytes), options);
     MergedCursor merged(pointers_to(inputs.cursors()));
@@ -62,8 +71,8 @@ void merge_in_groups(SharedInput& input, size_t most_open, OutputFile& output, c
 
 }  // namespace
 
-void sort_files(const SortOptions& options) {
-  SharedInput input(options.inputs);
+void sort_files(const FileNames& names, const SortOptions& options) {
+  SharedInput input(names);
   OutputFile output(options.output, options.scratch_folders.front());
   const uint64_t expected_bytes = input.expected_bytes().value_or(0);
   const uint64_t memory_bytes = working_bytes(options, expected_bytes);
@@ -107,28 +116,28 @@ void sort_files(const SortOptions& options) {
     readers.clear();
     print_runs(std::move(runs), store, output, {memory_bytes, options.threads, options.unique});
   }
-  output.commit(options.inputs);
+  output.commit(names);
 }
 
-void merge_files(const SortOptions& options) {
-  SharedInput input(options.inputs);
+void merge_files(const FileNames& names, const SortOptions& options) {
+  SharedInput input(names);
   OutputFile output(options.output, options.scratch_folders.front());
   const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
   const size_t most_open = std::min((memory_bytes / SortedTextCursor::kMemoryBytes) - 1, spare_descriptors());
-  if (options.inputs.size() <= std::min(most_open, options.batch_size)) {
-    SortedInputs inputs(input.whole_files(), most_open, left_beside(options.inputs.size() + 2, memory_bytes),
-                        options);
+  if (names.size() <= std::min(most_open, options.batch_size) && !prints_over_input(names, options)) {
+    SortedInputs inputs(input.whole_files(), most_open, left_beside(names.size() + 2, memory_bytes), options);
     Turns turns;
     LineWriter(output, turns, 0, options.unique)
         .write_stretch(0, MergedCursor(pointers_to(inputs.cursors())));
   } else {
-    merge_in_groups(input, most_open, output, options);
+    merge_in_groups(input, names.size(), most_open, output, options);
   }
-  output.commit(options.inputs);
+  output.commit(names);
 }
 
-void check_files(const SortOptions& options) {
-  const InputPieces pieces = open_files(options.inputs);
+void check_files(const FileNames& names, const SortOptions& options) {
+  SharedInput input(names);
+  const InputPieces pieces = input.whole_files();
   while (std::optional<InputPiece> piece = pieces()) {
     SortedTextCursor cursor(std::move(*piece), {options.skip_header, options.unique});
     while (cursor.next()) {
