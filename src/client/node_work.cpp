@@ -39,7 +39,7 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
   for (Worker& worker : workers_) worker.running.clear();
 }
 
-bool NodeWork::admit_by(const pb::Request& test) {
+bool NodeWork::admit_by(const pb::Request& test, bool one_may_do) {
   test_ = test;
   std::set<std::string> machines;
   for (Worker& worker : workers_) {
@@ -61,7 +61,8 @@ bool NodeWork::admit_by(const pb::Request& test) {
     }
   }
   for (Worker& worker : workers_) worker.running.clear();
-  if (passed.size() >= wanted) {
+  const bool is_disputed = std::ranges::count(workers_, Admission::kMissing, &Worker::admission) > 0;
+  if (passed.size() >= (one_may_do && !is_disputed ? 1 : wanted)) {
     lone_machines_.clear();
     return true;
   }
@@ -72,8 +73,8 @@ bool NodeWork::admit_by(const pb::Request& test) {
 }
 
 bool NodeWork::may_work(const Worker& worker) const {
-  return worker.up && worker.admission != Admission::kFailed && !faulty_machines_.contains(worker.machine) &&
-         !lone_machines_.contains(worker.machine);
+  return worker.up && worker.admission != Admission::kFailed && worker.admission != Admission::kMissing &&
+         !faulty_machines_.contains(worker.machine) && !lone_machines_.contains(worker.machine);
 }
 
 bool NodeWork::has_workers() const {
@@ -93,6 +94,7 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
   const std::optional<Error>& error = finished->reply.error;
   if (task == kTest && (!error || error->fault() != Fault::kUnreachable)) {
     worker.admission = error ? Admission::kFailed : Admission::kPassed;
+    if (error && error->fault() == Fault::kMissing) worker.admission = Admission::kMissing;
   } else if (error) {
     note_error(worker, *error);
     take_back(task, error->what());

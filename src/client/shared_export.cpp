@@ -42,23 +42,23 @@ NodeId first_holder(const OpenTable& table, const Slices& slices) {
   return range.holders().empty() ? kNoNode : range.holders(0);
 }
 
-// A node that lacks the mount writes to its own disk, and cannot tell. So a draft in a folder counts only if
-// a second machine finds a mark that was just put there, and only nodes that find it take part.
+// A node that lacks the mount writes to its own disk, and one with another endpoint to another store. Neither
+// can tell. So a draft counts only if a second machine finds a mark that was just put there, and only nodes
+// that find it take part. In S3 one machine will do, if no other can reach a store at all.
 std::string begin_draft(NodeWork& work, pb::Request request) {
   constexpr int kMostOpeners = 8;
   pb::ExportStep& step = *request.mutable_export_step();
+  const bool is_s3 = is_s3_url(step.target());
   for (int openers = 1;; ++openers) {
     step.mutable_begin();
-    if (is_s3_url(step.target())) return work.run_one(request);
     step.set_mark(random_id() | 1);
     std::string reply = work.run_one(request);
     step.mutable_find_mark();
-    if (work.admit_by(request)) return reply;
+    if (work.admit_by(request, is_s3)) return reply;
     if (openers == kMostOpeners || !work.has_workers())
-      fail(Fault::kBadInput,
-           "no two machines that are up see the same {}; export to a folder that all nodes share, and check "
-           "that it is mounted",
-           step.target());
+      fail(Fault::kBadInput, "no two machines that are up see the same {}; {}", step.target(),
+           is_s3 ? "give all nodes the same AWS_ENDPOINT_URL"
+                 : "export to a folder that all nodes share, and check that it is mounted");
   }
 }
 
