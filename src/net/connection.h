@@ -82,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int64_t round_trip_ms() const { return round_trip_ms_; }
   bool was_refused() const { return was_refused_; }
   bool established() const { return !handshake_; }
+  bool is_inside_frame() const { return inside_frame_; }
   bool serves_client() const { return client_host_.has_value(); }
 
  private:

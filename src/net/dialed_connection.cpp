@@ -21,20 +21,27 @@ DialedConnection::DialedConnection(NetworkContext& context, NodeId target, Charg
 
 void DialedConnection::call(std::string request, CallOptions options, Network::Callback done) {
   const uint64_t number = next_number_++;
-  Call& call = calls_[number] = {options.charge, std::move(done), options.relay.has_value(), steady_ms()};
+  calls_[number] = {options.charge, std::move(done), options.relay.has_value(), steady_ms()};
   ++awaited_;
-  if (options.timeout_ms > 0) {
-    call.timer = std::make_unique<boost::asio::steady_timer>(*context().io,
-                                                             std::chrono::milliseconds(options.timeout_ms));
-    call.timer->async_wait([self = self(), number, options](boost::system::error_code cancelled) {
-      if (!cancelled)
-        self->give_up(number, fmt::format("no reply within {} ms", options.timeout_ms), Outage::kNone);
-    });
-  }
+  if (options.timeout_ms > 0) start_timer(number, options);
   Frame frame{.call = number, .charge = options.charge, .body = std::move(request)};
   if (peer().node != context().options.self.node) return send(std::move(frame));
   serve_request(context(), peer(), std::move(frame), [weak = std::weak_ptr(self())](Frame reply) {
     if (const auto self = weak.lock()) self->on_frame(std::move(reply));
+  });
+}
+
+// A client's link may be so thin that one long key outlasts any timeout, and asking again would only lengthen
+// the queue. So its read waits on while replies are arriving. One that stops midway closes the connection.
+void DialedConnection::start_timer(uint64_t number, const CallOptions& options) {
+  auto& timer = calls_.at(number).timer;
+  timer = std::make_unique<boost::asio::steady_timer>(*context().io,
+                                                      std::chrono::milliseconds(options.timeout_ms));
+  timer->async_wait([self = self(), number, options](boost::system::error_code cancelled) {
+    if (cancelled || !self->calls_.contains(number)) return;
+    const bool is_read = self->context().options.self.node == kNoNode && options.lane == Lane::kMain;
+    if (is_read && self->is_inside_frame()) return self->start_timer(number, options);
+    self->give_up(number, fmt::format("no reply within {} ms", options.timeout_ms), Outage::kNone);
   });
 }
 

@@ -43,6 +43,7 @@ class DialedConnection final : public Connection {
 
   auto self() { return std::static_pointer_cast<DialedConnection>(shared_from_this()); }
   void connect(const Endpoint& endpoint);
+  void start_timer(uint64_t number, const CallOptions& options);
   void end(Call& call);
   void end(Call& call, const std::string& reason, Outage outage);
   void give_up(uint64_t number, const std::string& reason, Outage outage);
