@@ -1,9 +1,14 @@
 # Look-ups hang as a disk begins to hang
 
-Found by a tester, a model. **It is open**, and no fix has been tried.
+Found by a tester, a model.
 
 **How it showed.** Under a frozen disk, 4 of 10 look-ups had no answer after 60 s, and then one of a single key got 503 (2 of 2). The variant `lists` stopped `/metrics` likewise, on the build that was tested.
 
 **Cause.** `LookupResponse::take` asks whether the disk hangs before it writes to its spool, but that is false for the first 20 s. The write then blocks while it holds a look-up turn.
 
-**Test.** The case `lookups-as-disk-begins-to-hang`, expected to fail.
+**Fix.** `AnswerSpool` makes every call to the disk on another thread. A write that takes 2 s is given up, and no more are begun until it ends. The request then goes on as a transfer, which needs no disk, and a list is sent from memory.
+Closing the file blocks on a frozen disk too, so no request waits for that. A read of the spool ends with an error once the disk counts as hung.
+
+**Cost.** Two hand-overs between threads for each 64 KiB of such an answer; not timed. While a write is late, look-ups of over 64 KiB wait for a transfer's turn.
+
+**Test.** The case `lookups-as-disk-begins-to-hang`, and its variant `lists`.

@@ -16,9 +16,12 @@ class Spool {
   void append(std::string_view text);
   // In small pieces. Throws kCorrupt at the first that the disk has changed.
   void read(const std::function<void(std::string_view)>& take) const;
+  size_t pieces() const { return pieces_.size(); }
+  std::string read_piece(size_t number) const;
 
  private:
   struct Piece {
+    uint64_t offset;
     size_t bytes;
     uint64_t checksum;
   };

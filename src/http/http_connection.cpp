@@ -246,7 +246,7 @@ void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
   state_->write(std::array{asio::buffer(text), asio::buffer(body)});
 }
 
-void HttpConnection::respond(const ResponseHead& head, const Spool& body) {
+void HttpConnection::respond(const ResponseHead& head, const AnswerSpool& body) {
   state_->streaming = true;
   state_->write(asio::buffer(state_->format_head(head, body.bytes())));
   if (!state_->omits_body())

@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "base/spool.h"
 #include "catalog/cluster_file.h"
+#include "http/answer_spool.h"
 #include "http/request_head.h"
 
 namespace prefixsort {
@@ -40,7 +40,7 @@ class HttpConnection {
 
   // A response to HEAD loses its body here. Either one whole response,
   void respond(const ResponseHead& head, std::string_view body);
-  void respond(const ResponseHead& head, const Spool& body);
+  void respond(const ResponseHead& head, const AnswerSpool& body);
   // or a chunked one. Without `end_stream` it lacks its last chunk, which every client takes for an error.
   void start_stream(const ResponseHead& head);
   void write_chunk(std::string_view bytes);

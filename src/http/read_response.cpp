@@ -3,9 +3,8 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "base/disk_call.h"
-#include "base/spool.h"
 #include "base/usage.h"
+#include "http/answer_spool.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
 #include "protocol/ids.h"
@@ -167,18 +166,14 @@ class LookupResponse final : public PieceWriter {
   }
 
   void take(std::string_view piece) override {
-    if (spool_.bytes() + piece.size() > kMostLookupBytes || hang_watch().hangs(Storage::kOwn))
-      throw TooLarge();
-    try {
-      spool_.append(piece);
-    } catch (const Error&) {
+    if (spool_.bytes() + piece.size() > kMostLookupBytes) throw TooLarge();
+    if (!spool_.append(std::make_shared<std::string>(piece)))
       throw TooLarge();  // for this disk, and a bulk read needs none
-    }
   }
 
   Gateway& gateway_;
   const uint64_t cpu_ms_ = thread_cpu_ms();
-  Spool spool_{gateway_.scratch()};
+  AnswerSpool spool_{gateway_.scratch()};
   uint64_t read_bytes_ = 0;
 };
 
@@ -213,19 +208,15 @@ void serve_read(const ApiCall& call, ReadKind kind, const std::function<void(Rea
 
 void serve_listing(const ApiCall& call, const ResponseHead& head, const std::function<std::string()>& make) {
   Gateway::Slot turn = call.gateway.take_listing_turn();
-  std::string text = make();
-  if (text.size() <= kPieceBytes) {
+  auto text = std::make_shared<const std::string>(make());
+  if (text->size() <= kPieceBytes) {
     turn.reset();
-    return call.connection.respond(head, text);
+    return call.connection.respond(head, *text);
   }
-  if (hang_watch().hangs(Storage::kOwn)) return call.connection.respond(head, text);
-  Spool spool(call.gateway.scratch());
-  try {
-    spool.append(text);
-  } catch (const Error&) {
-    return call.connection.respond(head, text);  // full disks are when lists are needed
-  }
-  std::string().swap(text);
+  AnswerSpool spool(call.gateway.scratch());
+  if (!spool.append(text))
+    return call.connection.respond(head, *text);  // bad disks are when lists are needed
+  text.reset();
   turn.reset();
   call.connection.respond(head, spool);
 }
