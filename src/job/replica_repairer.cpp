@@ -7,6 +7,9 @@ namespace prefixsort {
 namespace {
 
 constexpr unsigned kTasksPerNode = 3;
+// A refusal can take long on a busy machine, so its copy's time counts. But one refusal says nothing of other
+// disks, so most of any wait for room must come after it.
+constexpr int64_t kMostFirstRefusalMs = 12'000;
 
 size_t count_sources(const JobFiles::Attempt& attempt) {
   const auto& stretches = attempt.metadata.source_set().stretches();
@@ -199,7 +202,8 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
   command.settled = [this, item, checks, queue, node = command.node, target = command.target,
                      began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
     --load_[queue];
-    const int64_t since_ms = std::max(running_.extract(item).mapped(), succeeded_ms_);
+    const int64_t since_ms =
+        std::max({running_.extract(item).mapped(), succeeded_ms_, world_.now_ms - kMostFirstRefusalMs});
     if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
       detoured_.insert(item);
     if (!outcome.error) {

@@ -79,7 +79,7 @@ class ReplicaRepairer {
   std::map<size_t, int64_t> running_;  // when each item's work began
   // By full or failing disks, since any work last succeeded.
   struct Refusals {
-    int64_t first_ms = 0;  // when the first of those copies began, or that work ended
+    int64_t first_ms = 0;  // shortly before the first of them
     int64_t last_ms = 0;
     std::string last;
   };

@@ -139,6 +139,11 @@ TEST_F(ReplicaRepairerTest, ACopyThatMayYetArriveEndsNoWait) {
   EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
 }
 
+TEST_F(ReplicaRepairerTest, OneLateRefusalEndsNoWait) {
+  ASSERT_EQ(refuse_after(600'000), 1);
+  EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
+}
+
 TEST_F(ReplicaRepairerTest, AWaitEndsHoweverLongEachRefusalTakes) {
   for (int64_t copy_ms = 100; world_.now_ms < 60'000;) copy_ms <<= 2 * refuse_after(copy_ms);
   EXPECT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));

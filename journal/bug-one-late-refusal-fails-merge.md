@@ -1,0 +1,13 @@
+# One late refusal by one disk ended the waits for a mirror
+
+Found by a tester, a model. It came with [the fix for busy machines](bug-busy-machines-wait-for-room.md), and is in no release.
+
+**How it showed.** A disk filled under a copy that had run for 50 s. A merge and `job wait --mirrored` failed at once, although three other disks had room (2 of 2).
+
+**Cause.** The stretch of refusals began when the first refused copy did, so that copy alone could cover a waiter's patience.
+
+**Fix.** At most 12 s before the first refusal count. For the rest of the wait, at least 18 s, every further copy must be refused too.
+
+**Cost.** None in format or protocol. Where the first refusal takes over 12 s, a hopeless wait ends that much later.
+
+**Tests.** The case `one-late-refusal-fails-merge`, and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.
