@@ -8,7 +8,7 @@ Found by a tester, a model, that tried the fixes.
 
 **Fix.** A load's record has its patience. A client whose connection stays open, or that a new leader has yet to hear, gets all of it. One that has hung up is given up as before. An upload over HTTP yields after 30 s to a job that waits for it, since its node may hang while the sender tries another.
 
-**Left.** A new leader cannot tell a killed client from a silent one. If another job waits, it gives the load up after 7 s, so that a retry does not wait when client and leader die together. The case `new-leader-drops-paused-upload` is expected to fail.
+That left three gaps: [a new leader](bug-new-leader-drops-paused-upload.md), [a cut that resets connections](bug-rejecting-cut-fails-upload.md) and [the upload's base](bug-paused-upload-loses-its-base.md).
 
 **Cost.** If the client's host dies without closing its connections, later jobs of the table wait for `--patience`, or for `job cancel`. One more field in a job's record.
 

@@ -8,6 +8,7 @@
 #include "catalog/copy_sets.h"
 #include "client/jobs.h"
 #include "client/known_files.h"
+#include "client/show_loader.h"
 #include "client/status.h"
 #include "client/upload_digest.h"
 #include "job/file_owners.h"
@@ -145,6 +146,9 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
       targets_(find_targets(client.cluster(), status_)),
       spec_(with_removals(spec, removals)),
       new_job_(new_job_id()),
+      showing_(options.runs_on_node || spec.table().empty()
+                   ? std::jthread()
+                   : show_loader(client, new_job_, spec.patience_ms())),
       job_(begin_load(client, new_job_, spec_, options.runs_on_node)),
       pin_(client, job_),
       placement_(place_on(client, targets_)) {
@@ -210,11 +214,11 @@ void Upload::fetch_base() {
   } else {
     request.set_get_dataset_files(dataset_);
   }
+  if (!spec_.merge()) request.set_for_load(job_);
   base_ = client_.ask<pb::BaseFiles>(request);
   if (base_.files().rules() != kReadingRules) base_.Clear();
   if (base_.job() == 0) base_.mutable_files()->set_secret(KeyedHash::new_secret());
   if (spec_.merge()) base_.mutable_files()->clear_files();
-  if (!base_.files().files().empty()) base_pin_.emplace(client_, base_.job());
 }
 
 // The base's secret serves for files that are added to its own, so that later loads can compare all of them.

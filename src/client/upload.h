@@ -69,6 +69,7 @@ class Upload {
   std::vector<NodeId> targets_;  // live and not drained
   pb::JobSpec spec_;
   uint64_t new_job_;
+  std::jthread showing_;  // see show_loader.h
   uint64_t job_;
   Pin pin_;
   Placement placement_;
@@ -78,7 +79,6 @@ class Upload {
   int64_t patience_ms_ = 0;
   std::function<void(const std::string&)> waiting_;
   pb::BaseFiles base_;
-  std::optional<Pin> base_pin_;
 };
 
 }  // namespace prefixsort

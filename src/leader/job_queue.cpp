@@ -199,21 +199,49 @@ void JobQueue::start_jobs() {
 }
 
 void JobQueue::hear_loader(uint64_t job, const Call& call) {
-  if (loading_.contains(job)) loaders_[job] = {call->connection, context_.host.steady_ms()};
+  if (loading_.contains(job)) loaders_[job] = {{call->connection, context_.host.steady_ms()}};
 }
 
-// A killed client's connection closes at once, and a live one would have dialled again for its next renewal.
-// Even so, it gets all of its pin's time unless another job waits. A client that is only silent may be paused
-// or cut off, and gets its patience.
+void JobQueue::inquire_after(uint64_t load) {
+  pb::Request request;
+  request.set_find_loader(load);
+  for (const NodeId keeper : context_.host.cluster->keepers) {
+    if (!context_.world.up(keeper)) continue;
+    context_.registry.calls().call(keeper, request, {}, kPinRenewalMs, [=, this](const Reply& reply) {
+      const auto found = loaders_.find(load);
+      if (reply.error || found == loaders_.end()) return;
+      const pb::LoaderSighting::State state = parse<pb::LoaderSighting>(reply.body).state();
+      found->second.seen_connected |= state == pb::LoaderSighting::CONNECTED;
+      found->second.seen_hung_up |= state == pb::LoaderSighting::HUNG_UP;
+    });
+  }
+}
+
+// Of a later upload, which may be its retry and need its room, or of a drain.
+bool JobQueue::is_in_the_way(uint64_t load) const {
+  const auto is_behind = [&](uint64_t other) { return job_ahead_of(context_.records.job(other)) == load; };
+  const auto is_on_drained_node = [&](const auto& chunk) {
+    return std::ranges::any_of(chunk.second, [&](NodeId node) { return context_.world.nodes[node].drained; });
+  };
+  return std::ranges::any_of(loading_, is_behind) ||
+         std::ranges::any_of(context_.files.of_job(load).chunks, is_on_drained_node);
+}
+
+// A killed client's connection closes at once, and a live one would have dialled again for its next renewal,
+// unless a firewall rejects it. So it gets its patience if nothing waits for it. A client that is only silent
+// may be paused or cut off, and gets its patience anyway.
 bool JobQueue::is_abandoned(uint64_t load, int64_t now_ms) const {
   constexpr int64_t kRedialMs = 2'000;
   const Loader& loader = loaders_.at(load);
   const pb::LoaderPatience& patience = context_.records.job(load).loader_patience();
-  const int64_t silent_ms = now_ms - loader.heard_ms;
+  const int64_t silent_ms = now_ms - loader.contact.heard_ms;
   const bool has_lapsed = !tables_.pinned(load);
-  if (has_lapsed && (loader.has_hung_up || std::cmp_greater_equal(silent_ms, patience.ms()))) return true;
-  const bool seems_dead =
-      (loader.has_hung_up || loader.is_inherited) && silent_ms >= kPinRenewalMs + kRedialMs;
+  if (has_lapsed && std::cmp_greater_equal(silent_ms, patience.ms())) return true;
+  const bool has_hung_up = loader.contact.has_hung_up || loader.seen_hung_up;
+  if (has_lapsed && has_hung_up && (patience.yields() || is_in_the_way(load))) return true;
+  // A keeper that is cut off from the client would not see it go, so one that has seen that decides.
+  const bool is_connected = !has_hung_up && (!loader.is_inherited || loader.seen_connected);
+  const bool seems_dead = !is_connected && silent_ms >= kPinRenewalMs + kRedialMs;
   if (!seems_dead && !(has_lapsed && patience.yields())) return false;
   return std::ranges::any_of(open_, [&](const Open& open) {
     return !open.run && job_ahead_of(context_.records.job(open.job)) == load;
@@ -233,10 +261,13 @@ void JobQueue::advance(int64_t now_ms) {
   }
   inform_registry();
   for (const uint64_t job : std::set(loading_)) {
-    Loader& loader = loaders_.try_emplace(job, Loader{{}, now_ms, true}).first->second;
-    // Later than this, it may be this end that has given the connection up.
-    if (!loader.is_inherited && now_ms - loader.heard_ms < kPinMs - kPinRenewalMs)
-      loader.has_hung_up = loader.connection.expired();
+    Loader& loader = loaders_.try_emplace(job, Loader{{{}, now_ms}, true}).first->second;
+    if (!loader.is_inherited) {
+      loader.contact.look(now_ms);
+    } else if (now_ms >= loader.next_inquiry_ms) {
+      loader.next_inquiry_ms = now_ms + heartbeat_ms(1);
+      inquire_after(job);
+    }
     if (is_abandoned(job, now_ms))
       end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }
@@ -254,6 +285,10 @@ void JobQueue::advance(int64_t now_ms) {
 TableManager::Jobs JobQueue::jobs_in_use() const {
   TableManager::Jobs jobs{.open = loading_, .running = busy()};
   jobs.open.insert(last_counts_.jobs().begin(), last_counts_.jobs().end());
+  for (const uint64_t load : loading_) {
+    if (const uint64_t base = context_.records.job(load).offered_base(); base != 0)
+      std::ranges::copy(context_.records.loads_in(base), std::inserter(jobs.read, jobs.read.end()));
+  }
   for (const Open& open : open_) {
     jobs.open.insert(open.job);
     const pb::JobRecord& record = context_.records.job(open.job);
@@ -320,6 +355,16 @@ pb::JobRecord JobQueue::loading_record(uint64_t job) const {
   if (record.state() == pb::JOB_LOADING) return record;
   fail(record.state() == pb::JOB_CANCELLED ? Fault::kCancelled : Fault::kFailed, "the load has ended: {}",
        record.error());
+}
+
+pb::BaseFiles JobQueue::keep_base(uint64_t load, pb::BaseFiles offer) {
+  if (!loading_.contains(load) || offer.job() == 0) return offer;
+  pb::JobRecord record = context_.records.job(load);
+  // A repeat that was delayed must not take away what the client has been offered.
+  if (record.offered_base() != 0) return record.offered_base() == offer.job() ? offer : pb::BaseFiles();
+  record.set_offered_base(offer.job());
+  context_.records.write(Records::Change().put_job(record), {load, Counter::kLoad});
+  return offer;
 }
 
 void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {

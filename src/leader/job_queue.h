@@ -8,6 +8,7 @@
 #include "leader/last_counts.h"
 #include "leader/load_checks.h"
 #include "leader/table_manager.h"
+#include "protocol/loader_contact.h"
 
 namespace prefixsort {
 
@@ -29,6 +30,8 @@ class JobQueue {
   pb::Accepted begin_load(const pb::BeginLoad& request);
   // Any call of a loading client shows that it lives.
   void hear_loader(uint64_t job, const Call& call);
+  // Keeps what is offered for as long as the load lasts, whose client may be paused. Returns the offer.
+  pb::BaseFiles keep_base(uint64_t load, pb::BaseFiles offer);
   void commit_load(const pb::CommitLoad& request, const Call& call);
   void fail_load(const pb::FailLoad& request);
   void fail_loads(const std::string& error);  // all that are under way
@@ -53,14 +56,17 @@ class JobQueue {
   };
 
   struct Loader {
-    std::weak_ptr<const void> connection;
-    int64_t heard_ms = 0;
-    bool is_inherited = false;  // this leader has not heard it
-    bool has_hung_up = false;
+    LoaderContact contact;
+    bool is_inherited = false;  // this leader has not heard it, and so asks the keepers
+    int64_t next_inquiry_ms = 0;
+    bool seen_connected = false;
+    bool seen_hung_up = false;
   };
 
   void inform_registry();
   pb::Accepted accept(const pb::Submit& request);
+  void inquire_after(uint64_t load);
+  bool is_in_the_way(uint64_t load) const;
   bool is_abandoned(uint64_t load, int64_t now_ms) const;
   pb::JobRecord new_record(uint64_t job);
   uint64_t find_request(const pb::JobSpec& spec) const;

@@ -198,9 +198,12 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
     case pb::Request::kLocateSpread:
       return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
     case pb::Request::kGetBaseFiles:
-      return answer([&] { return offer_base_files(request.get_base_files()); });
+      return answer(
+          [&] { return jobs_.keep_base(request.for_load(), offer_base_files(request.get_base_files())); });
     case pb::Request::kGetDatasetFiles:
-      return answer([&] { return tables_.offer_dataset(request.get_dataset_files()); });
+      return answer([&] {
+        return jobs_.keep_base(request.for_load(), tables_.offer_dataset(request.get_dataset_files()));
+      });
     case pb::Request::kLocateRemovals:
       return answer([&] { return locate_removals(context_, call->charge.job, request.locate_removals()); });
     case pb::Request::kListVersions:

@@ -90,6 +90,7 @@ void Node::run() {
   const std::jthread heartbeats([&] {
     repeat(tick, [&] {
       backlog_.age(tick.count());
+      loaders_.look();
       catalog_.poll_keepers();
       membership_.send_heartbeat();
     });
@@ -326,6 +327,9 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         return digest_splits(context_, job, request->digest_splits(), *task);
       });
       return true;
+    case pb::Request::kFindLoader:
+      answer(call, [&] { return loaders_.find(request->find_loader()); });
+      return true;
     case pb::Request::kGetDigests:
       answer(call, [&] { return digests_of_source(context_, job, request->get_digests()); });
       return true;
@@ -450,6 +454,9 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
         if (const auto hangs = own_hangs()) *hint.mutable_hangs() = *hangs;
         return hint;
       });
+      return true;
+    case pb::Request::kShowLoader:
+      answer(call, [&] { loaders_.hear(request->show_loader(), *call); });
       return true;
     case pb::Request::kReadBlocks:
       answer_on(reads_, call, [=, this] {

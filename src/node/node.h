@@ -6,6 +6,7 @@
 #include "node/command_log.h"
 #include "node/config_sync.h"
 #include "node/exporter.h"
+#include "node/loader_witness.h"
 #include "node/membership.h"
 #include "node/slice_server.h"
 #include "node/upload_watch.h"
@@ -54,6 +55,7 @@ class Node {
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
   UploadWatch uploads_{context_};
+  LoaderWitness loaders_;
   Backlog backlog_{context_.name};
   Exporter exporter_{context_};
   uint64_t epoch_ = 0;                     // only the network's thread uses it
