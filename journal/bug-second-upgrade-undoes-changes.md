@@ -1,9 +1,13 @@
 # A second upgrade undoes changes to the cluster
 
-Found by a tester, a model. **It is open**, and no fix has been tried.
+Found by a tester, a model.
 
 **How it showed.** A client's `sync` undid a retirement that was made under 0.6.0, on all hosts, and then exited 1 (2 of 2).
 
 **Cause.** As for [a raised revision](bug-raised-revision-is-undone.md): 0.6.0 raises the revision without the record, so an older, confirmed copy outranks it.
 
-**Test.** The case `second-upgrade-undoes-changes`, expected to fail.
+**Fix.** The same. The record also counts if 0.6.0 has begun a rotation since, which leaves the record's token in `token.old`; no test covers that.
+
+**Test.** The case `second-upgrade-undoes-changes`, which failed before.
+
+**Cost.** A copy that 0.6.0 changed, and that has fallen behind since, looks like a raised edit. Its first command keeps it as `.rejected` and exits 1.

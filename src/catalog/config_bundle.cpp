@@ -66,6 +66,15 @@ bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
          (!exists(cluster.token_file()) || bare(read_file(cluster.token_file())) == bare(found->second));
 }
 
+// Whether the cluster file is a later one of the record's cluster, as release 0.6.0 or an editor leaves it.
+bool is_ahead_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
+  if (record.revision() >= cluster.revision || !is_intact(record)) return false;
+  const Path old = cluster.token_file().string() + kOldEnding;
+  const auto found = record.secrets().find(kTokenName);
+  return has_token_of(cluster, record) ||
+         (found != record.secrets().end() && exists(old) && read_file(old).starts_with(found->second));
+}
+
 // The further tokens of a rotation that are on disk, although the record has none of that name.
 std::vector<Path> find_strays(const ClusterFile& cluster, const pb::ConfigBundle& record) {
   std::vector<Path> paths = shared_secrets(cluster);
@@ -136,7 +145,10 @@ ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster
   cluster_.path = cluster_path;
   read();
   if (const auto pending = read_message<pb::ConfigBundle>(pending_file(cluster_))) {
-    if (is_intact(*pending) && (pending->revision() >= cluster_.revision || outranks(*pending, bundle_)))
+    const auto record = read_message<pb::ConfigBundle>(record_file(cluster_));
+    const bool is_recorded = record && record->checksum() == pending->checksum();
+    if (is_intact(*pending) &&
+        (is_recorded || pending->revision() >= cluster_.revision || outranks(*pending, bundle_)))
       unpack(*pending);
     remove(pending_file(cluster_));
   }
@@ -159,7 +171,8 @@ void ConfigFolder::read() {
                 ClusterFile::parse(cluster_.path, record->cluster_file()).revision == record->revision();
   const bool is_new = record && record->cluster_file().empty() && cluster_.revision <= 1;
   is_as_created_ = is_new && includes(*record, text_);
-  has_first_edit_ = is_new && !is_as_created_;
+  const bool is_ahead = record && is_ahead_of(cluster_, *record);
+  has_unrecorded_edit_ = is_ahead || (is_new && !is_as_created_);
   strays_ = has_record_ || is_new ? find_strays(cluster_, *record) : std::vector<Path>();
   bundle_.Clear();
   if (has_record_) return bundle_.Swap(&*record);
@@ -167,6 +180,8 @@ void ConfigFolder::read() {
   for (const Path& path : shared_secrets(cluster_))
     if (exists(path)) secrets[path.filename()] = read_file(path);
   fill(bundle_, cluster_.revision, text_, secrets);
+  // Or any copy that still has the recorded bundle would outrank this one.
+  if (is_ahead) bundle_.set_confirmed(record->confirmed());
 }
 
 std::optional<Path> ConfigFolder::find_edited_secret() const {
@@ -180,7 +195,7 @@ std::optional<Path> ConfigFolder::find_edited_secret() const {
 
 void ConfigFolder::install(const pb::ConfigBundle& bundle) {
   require_secrets(ClusterFile::parse(cluster_.path, bundle.cluster_file()), bundle);
-  if ((has_first_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
+  if ((has_unrecorded_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
   const Path pending = pending_file(cluster_);
   write_for_owner(pending, bundle.SerializeAsString());
   unpack(bundle);

@@ -63,8 +63,9 @@ class ConfigFolder {
   pb::ConfigBundle bundle_;
   bool has_record_ = false;
   bool is_as_created_ = false;
-  bool has_first_edit_ = false;  // of the file that `cluster init` wrote
-  std::vector<Path> strays_;     // tokens that a copy of another folder over this one has left valid
+  bool has_unrecorded_edit_ =
+      false;                  // of the file that `cluster init` wrote, or one that raised the revision
+  std::vector<Path> strays_;  // tokens that a copy of another folder over this one has left valid
 };
 
 // Gives a new cluster's folder a record without a bundle, so that it may be edited before the first start,

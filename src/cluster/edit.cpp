@@ -88,7 +88,9 @@ void adopt(ConfigFolder& folder, const pb::ConfigBundle& newest) {
   }
   if (own.cluster_file() == newest.cluster_file() || folder.is_as_created()) return folder.install(newest);
   if (folder.has_record()) {
-    if (own.confirmed() > newest.confirmed() || includes(own, newest.cluster_file())) return;
+    // One without ancestors comes from release 0.6.0 or an editor, neither of which confirms anything.
+    const bool is_later = newest.ancestors().empty() && newest.revision() > own.revision();
+    if ((own.confirmed() > newest.confirmed() && !is_later) || includes(own, newest.cluster_file())) return;
     if (own.confirmed() < own.revision() && own.ancestors_size() > 0 && !includes(newest, own.cluster_file()))
       folder.set_edit_aside();
   } else if (own.revision() == newest.revision() && own.revision() <= 1) {
