@@ -14,8 +14,7 @@ bool is_open_to_others(const Path& path) {
                           (perms::group_all | perms::others_all)) != perms::none;
 }
 
-std::string load_token(const Path& path) {
-  std::string text = read_file(path);
+std::string check_token(const Path& path, std::string text) {
   text.erase(text.find_last_not_of(" \r\n") + 1);
   // The record of the last change holds the tokens too.
   for (const Path& holder : {path, path.parent_path() / "installed"})
@@ -32,8 +31,14 @@ TokenSource watch_tokens(const Path& file, bool required) {
   const std::vector<Path> paths = {file, file.string() + kNextEnding, file.string() + kOldEnding};
   const auto watched = std::make_shared<Reloading<std::vector<std::string>>>(paths, [=] {
     auto tokens = std::make_shared<std::vector<std::string>>();
-    for (const Path& path : paths)
-      if ((required && path == file) || exists(path)) tokens->push_back(load_token(path));
+    for (const Path& path : paths) {
+      if (!(required && path == file) && !exists(path)) continue;
+      std::string text = read_file(path);
+      for (size_t end = 0; (end = text.find(kTokenSeparator)) != std::string::npos;
+           text.erase(0, end + kTokenSeparator.size()))
+        tokens->push_back(check_token(path, text.substr(0, end)));
+      tokens->push_back(check_token(path, text));
+    }
     return tokens;
   });
   return [watched] { return *watched->get(); };

@@ -250,7 +250,7 @@ void define_rotate(CLI::App& parent) {
     }
     fmt::print(stderr,
                "The old secrets are still valid. Give your clients the new ones in {}, and then run "
-               "`prefixsort cluster rotate --finish`.\n",
+               "`prefixsort cluster rotate --finish`. The authority's key is new too, so back it up again.\n",
                report(begin_rotation(load_cluster().path, *key)).secrets.string());
   });
 }

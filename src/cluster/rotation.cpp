@@ -34,6 +34,25 @@ Stage stage_of(const Secrets& secrets) {
   return has(kOldEnding) ? Stage::kOpen : Stage::kNone;
 }
 
+// Makes a new token valid. One that an earlier try announced stays so, since a node that is down may have
+// gone on to it. It does not become the token, as it may have been stolen since.
+void announce(Secrets& secrets, const std::string& name) {
+  std::string& next = secrets[name + kNextEnding];
+  next = next.empty() ? create_token() : create_token().append(kTokenSeparator).append(next);
+}
+
+std::string last_announced(const Secrets& secrets, const std::string& name) {
+  const std::string& next = secrets.at(name + kNextEnding);
+  return next.substr(0, next.find(kTokenSeparator));
+}
+
+void switch_to_announced(Secrets& secrets, const std::string& name) {
+  const std::string token = last_announced(secrets, name);
+  const std::string earlier = secrets[name + kNextEnding].substr(token.size());
+  secrets[name + kOldEnding] = std::exchange(secrets[name], token) + earlier;
+  secrets.erase(name + kNextEnding);
+}
+
 Stage stage_in(const Path& cluster_path) {
   const ConfigFolder folder(cluster_path);
   return stage_of({folder.bundle().secrets().begin(), folder.bundle().secrets().end()});
@@ -120,18 +139,15 @@ Edited begin_rotation(const Path& cluster_path, const std::optional<Path>& autho
     if (stage_of(secrets) == Stage::kOpen)
       fail(Fault::kFailed, "the last rotation is still open: run `prefixsort cluster rotate --finish` first");
     check_authority_key(secrets, find_authority_key(cluster, authority_key));
-    for (const std::string& name : token_names(secrets)) secrets[name + kNextEnding] = create_token();
+    for (const std::string& name : token_names(secrets)) announce(secrets, name);
     announced = secrets;
   }));
-  unfinished.begin(announced[next]);
+  unfinished.begin(last_announced(announced, kTokenName));
   return conclude(edit_cluster(cluster_path, [&](const ClusterFile& cluster, Secrets& secrets) {
     if (!secrets.contains(next) || secrets[next] != announced[next])
       fail(Fault::kFailed, "another `prefixsort cluster rotate` has taken over from this one");
     renew_authority(cluster, secrets, find_authority_key(cluster, authority_key));
-    for (const std::string& name : token_names(secrets)) {
-      secrets[name + kOldEnding] = std::exchange(secrets[name], secrets[name + kNextEnding]);
-      secrets.erase(name + kNextEnding);
-    }
+    for (const std::string& name : token_names(secrets)) switch_to_announced(secrets, name);
   }));
 }
 
