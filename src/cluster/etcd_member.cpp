@@ -170,7 +170,7 @@ class EtcdMember::Supervisor {
       log("etcd_killed", "{}", last_end_);
       return End::kKilled;
     }
-    if (cluster_.local) remove(etcd_pid_file(cluster_, index_));
+    if (cluster_.local) Process::forget(etcd_pid_file(cluster_, index_));
     if (!status) return End::kByUs;
     ++failed_starts_;
     last_end_ = fmt::format("exited with code {}: {}", WEXITSTATUS(*status), etcd.last_words());

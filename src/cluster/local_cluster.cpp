@@ -54,7 +54,12 @@ Started ensure_running(const ClusterFile& cluster, const std::string& command, c
   const Process process = Process::start_detached(
       {std::filesystem::read_symlink("/proc/self/exe"), command, "--cluster", cluster.path, option, name},
       log);
-  process.save(pid_file);
+  try {
+    process.save(pid_file);
+  } catch (const std::exception&) {
+    end_processes({process});  // or `cluster down` could not find it
+    throw;
+  }
   return {label, log, process};
 }
 
@@ -66,7 +71,7 @@ bool settle_member(const ClusterFile& cluster, size_t member) {
   const std::vector<Process> pair = load_all({supervisor_file, etcd_file});
   if (!pair.empty() && std::ranges::all_of(pair, &Process::is_running)) return true;
   end_processes(pair);
-  remove(etcd_file);
+  Process::forget(etcd_file);
   return false;
 }
 
@@ -199,11 +204,12 @@ void stop_local_cluster(const ClusterFile& cluster) {
     node_files.push_back(node_pid_file(cluster, node));
   // A member that has been replaced may run yet.
   for (const auto& entry : std::filesystem::directory_iterator(pid_folder(cluster)))
-    if (!entry.path().filename().string().starts_with("node-")) etcd_files.push_back(entry);
+    if (entry.path().extension() == ".pid" && !entry.path().filename().string().starts_with("node-"))
+      etcd_files.push_back(entry);
   // Nodes go first, so that the leader can resign and the next start need not wait out its lease.
   for (const std::vector<Path>& files : {node_files, etcd_files}) {
     end_processes(load_all(files));
-    for (const Path& file : files) remove(file);
+    for (const Path& file : files) Process::forget(file);
   }
 }
 

@@ -61,6 +61,8 @@ std::vector<char*> pointers_to(const std::vector<std::string>& words) {
   return pointers;
 }
 
+Path spare_of(const Path& pid_file) { return Path(pid_file).replace_extension(".old"); }
+
 bool await_gone(const std::vector<Process>& processes, int64_t timeout_ms) {
   const int64_t deadline_ms = steady_ms() + timeout_ms;
   for (const Process& process : processes) {
@@ -123,7 +125,18 @@ std::optional<Process> Process::load(const Path& pid_file) {
 }
 
 void Process::save(const Path& pid_file) const {
-  File::create(pid_file).write_at(0, fmt::format("{}\n{}\n", pid_, birth_));
+  forget(pid_file);
+  const Path spare = spare_of(pid_file);
+  const std::string text = fmt::format("{}\n{}\n", pid_, birth_);
+  File::open_for_writing(spare).write_at(0, text);
+  resize_file(spare, text.size());
+  rename(spare, pid_file);
+}
+
+void Process::forget(const Path& pid_file) {
+  std::error_code error;
+  rename(pid_file, spare_of(pid_file), error);
+  if (error) remove(pid_file);
 }
 
 bool Process::is_running() const {

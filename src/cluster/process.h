@@ -22,6 +22,8 @@ class Process {
   // The process that the pid file names, running or not. Nothing if there is no such file.
   static std::optional<Process> load(const Path& pid_file);
   void save(const Path& pid_file) const;
+  // Removes the pid file, but keeps its block for the next `save`, which may find the disk full.
+  static void forget(const Path& pid_file);
 
   pid_t pid() const { return pid_; }
   // False from the moment that it is killed. A paused process still runs.
