@@ -1,9 +1,16 @@
 # Many records slow an election
 
-Found by a tester, a model. **It is open**, and no fix has been tried.
+Found by a tester, a model.
 
 **How it showed.** On a busy machine, reads stopped for 1.1 s with no takedowns, 6.8 s with 10,000, 15.3 s with 20,000 and 27.0 s with 30,000.
 
 **Cause.** By reading: a new leader scans the whole catalogue at 16 records a call (`kPiecesPerPage`), and etcd probably walks the rest of the range for each.
 
-**Test.** The case `many-records-slow-election`, expected to fail.
+**Fix.** Pages double up to 512 records while those are small. etcd cannot limit a page by size, so a long page is asked for once, with a cap of 3 MiB on the answer. If that fails, the same stretch is read 16 at a time.
+With 20,000 records, reads then stopped for 5.5 s, most of it the old leader's lease.
+
+**Left.** The time still grows with the records, in 32 times fewer calls. Nothing above 20,000 was measured.
+
+**Tests.** The case `many-records-slow-election`, which failed before. `Election.ASuccessorFindsLargeRecordsAmongManySmallOnes` covers the step back to short pages.
+
+**Cost.** Where large records follow small ones, etcd builds one answer of up to 64 MiB in vain.

@@ -61,15 +61,23 @@ EtcdClient::Json EtcdClient::call(const std::string& method, const Json& request
   }
 }
 
+std::optional<EtcdClient::Json> EtcdClient::try_call(const std::string& method, const Json& request,
+                                                     uint32_t most_bytes) try {
+  return call_member(access_.preferred, method, request, kFirstTimeoutMs, {}, most_bytes);
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnreachable) throw;
+  return std::nullopt;
+}
+
 EtcdClient::Json EtcdClient::call_member(size_t member, const std::string& method, const Json& request,
-                                         int64_t timeout_ms, Charge charge) {
+                                         int64_t timeout_ms, Charge charge, uint32_t most_bytes) {
   const std::string& address = access_.addresses.at(member);
   if (!connection_ || connected_member_ != member)
     connection_ = std::make_unique<EtcdConnection>(access_.credentials, address);
   connected_member_ = member;
   EtcdConnection::Response response;
   try {
-    response = connection_->post("/v3/" + method, request.dump(), timeout_ms);
+    response = connection_->post("/v3/" + method, request.dump(), timeout_ms, most_bytes);
   } catch (const Error&) {
     count_bytes(charge);
     connection_.reset();

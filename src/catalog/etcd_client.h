@@ -44,7 +44,9 @@ class EtcdClient {
             Charge charge = {});
   // Asks one member once.
   Json call_member(size_t member, const std::string& method, const Json& request, int64_t timeout_ms,
-                   Charge charge = {});
+                   Charge charge = {}, uint32_t most_bytes = UINT32_MAX);
+  // Asks the preferred member once. Nothing if its answer is late, or longer than `most_bytes`.
+  std::optional<Json> try_call(const std::string& method, const Json& request, uint32_t most_bytes);
   // Whether the member answers a read that needs a quorum.
   bool member_serves(size_t member, int64_t timeout_ms = kEtcdProbeMs);
   // The same, but a member that runs gets the time to elect a new leader.

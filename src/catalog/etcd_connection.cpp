@@ -98,8 +98,8 @@ EtcdConnection::EtcdConnection(const EtcdCredentials& credentials, const std::st
 
 EtcdConnection::~EtcdConnection() = default;
 
-EtcdConnection::Response EtcdConnection::post(const std::string& target, std::string body,
-                                              int64_t timeout_ms) {
+EtcdConnection::Response EtcdConnection::post(const std::string& target, std::string body, int64_t timeout_ms,
+                                              uint32_t most_bytes) {
   State& state = *state_;
   if (!state.connected) state.connect(timeout_ms);
   timeout_ms += static_cast<int64_t>(body.size() / kSlowestBytesPerMs);
@@ -112,7 +112,7 @@ EtcdConnection::Response EtcdConnection::post(const std::string& target, std::st
   CappedMemory fields(kMostFieldsBytes, [&] { state.check(http::error::header_limit); });
   http::response_parser<http::string_body, std::pmr::polymorphic_allocator<char>> parser(
       std::piecewise_construct, std::tuple(), std::tuple(&fields));
-  parser.body_limit(UINT32_MAX);
+  parser.body_limit(most_bytes);
   state.buffer.reserve(size_t{16} << 10);
   while (!parser.is_done())
     state.await(timeout_ms,

@@ -35,9 +35,10 @@ class EtcdConnection {
   EtcdConnection(const EtcdCredentials& credentials, const std::string& address);
   ~EtcdConnection();
 
-  // Connects first if need be. Throws kUnreachable if the member is silent for `timeout_ms`, after which
-  // the connection is of no more use.
-  Response post(const std::string& target, std::string body, int64_t timeout_ms);
+  // Connects first if need be. Throws kUnreachable if the member is silent for `timeout_ms` or answers with
+  // more than `most_bytes`, after which the connection is of no more use.
+  Response post(const std::string& target, std::string body, int64_t timeout_ms,
+                uint32_t most_bytes = UINT32_MAX);
   // After a post: whether the member takes clients' certificates only from authorities that this end trusts.
   bool trusts_no_other_authority() const;
   // Since the last call, TLS included.

@@ -27,7 +27,6 @@ constexpr std::string_view kRecordsBegin = "1/r";
 constexpr std::string_view kRecordsEnd = "1/s";
 constexpr size_t kPieceBytes = size_t{128} << 10;
 constexpr size_t kTransactionBytes = size_t{256} << 10;
-constexpr size_t kPiecesPerPage = 16;
 
 std::string big_endian(uint64_t value, size_t size) {
   std::string bytes(size, '\0');
@@ -78,6 +77,50 @@ Stamp head_in(const Json& response) {
   return bytes.empty() ? Stamp() : take_stamp(reader);
 }
 
+// Reads the pieces a page at a time. etcd limits a page by count, not by size, and walks all the keys that
+// are left for each. So pages grow while pieces are small, and one that turns out too large is read in short
+// ones.
+class Pager {
+ public:
+  Pager(EtcdClient& etcd, EtcdClient::KeepTrying keep_trying, uint64_t revision)
+      : etcd_(etcd), keep_trying_(std::move(keep_trying)), revision_(revision) {}
+
+  Json read_from(const std::string& key) {
+    Json request = {{"key", to_base64(key)},
+                    {"range_end", to_base64(kRecordsEnd)},
+                    {"limit", pieces_},
+                    {"revision", std::to_string(revision_)}};
+    if (pieces_ > kShortPieces) {
+      if (std::optional<Json> page = etcd_.try_call("kv/range", request, kMostBytes))
+        return resize_after(std::move(*page));
+      short_pages_ = pieces_ / kShortPieces;
+      request["limit"] = kShortPieces;
+    }
+    return resize_after(etcd_.call("kv/range", request, keep_trying_));
+  }
+
+ private:
+  static constexpr size_t kShortPieces = 16;
+  static constexpr size_t kMostPieces = 512;
+  static constexpr uint32_t kMostBytes = kShortPieces * kPieceBytes * 3 / 2;  // a short page fits, as base64
+
+  Json resize_after(Json page) {
+    if (!page.contains("kvs")) return page;
+    size_t largest = 1;
+    for (const Json& piece : page["kvs"]) largest = std::max(largest, piece.value("value", "").size());
+    if (short_pages_ > 0) --short_pages_;
+    const size_t fitting = short_pages_ > 0 ? 0 : std::min(kMostBytes / 2 / largest, 2 * pieces_);
+    pieces_ = std::clamp(fitting, kShortPieces, kMostPieces);
+    return page;
+  }
+
+  EtcdClient& etcd_;
+  EtcdClient::KeepTrying keep_trying_;
+  uint64_t revision_;
+  size_t pieces_ = kShortPieces;  // in the next page
+  size_t short_pages_ = 0;        // until a page that has failed is read
+};
+
 }  // namespace
 
 EtcdStore::Snapshot EtcdStore::snapshot() {
@@ -124,13 +167,9 @@ void EtcdStore::scan(const Snapshot& snapshot, const Visit& visit, std::vector<s
     visit(key, std::exchange(value, {}));
   };
   std::string next(kRecordsBegin);
+  Pager pager(etcd_, lease_.while_held(), snapshot.revision);
   for (bool more = true; more;) {
-    const Json page = etcd_.call("kv/range",
-                                 {{"key", to_base64(next)},
-                                  {"range_end", to_base64(kRecordsEnd)},
-                                  {"limit", kPiecesPerPage},
-                                  {"revision", std::to_string(snapshot.revision)}},
-                                 lease_.while_held());
+    const Json page = pager.read_from(next);
     more = page.value("more", false);
     if (!page.contains("kvs")) break;
     for (const Json& piece : page["kvs"]) {

@@ -67,6 +67,21 @@ TEST(Election, OneOfManyWinsAndItsSuccessorFindsEveryWrite) {
   EXPECT_TRUE(term->take_records() == expected);
 }
 
+TEST(Election, ASuccessorFindsLargeRecordsAmongManySmallOnes) {
+  TestCluster cluster;
+  auto term = cluster.elect(0);
+  Records expected;
+  for (unsigned batch = 0; batch < 40; ++batch) {
+    Records changes;
+    for (unsigned key = 50 * batch; key < 50 * (batch + 1); ++key)
+      changes[fmt::format("job/{:04}", key)] = random_bytes(batch == 22 ? 100'000 : 20, key);
+    term->write(changes, {});
+    expected.merge(changes);
+  }
+  term.reset();
+  EXPECT_TRUE(cluster.elect(1)->take_records() == expected);
+}
+
 TEST(Election, ADeposedLeaderCannotWrite) {
   TestCluster cluster;
   EtcdAccess access(cluster.file, nullptr);
