@@ -15,4 +15,4 @@ The leader gives up a node that sends no heartbeats only if its calls fail, so n
 
 **Cost.** None.
 
-**Left.** Such a node's HTTP server and etcd member go by the file on disk until the node restarts. While an added node leads, its HTTP requests fail, and name the file.
+**Left.** Such a node's etcd member goes by the file on disk. Its HTTP server [no longer does](bug-stale-node-fails-http.md).

@@ -33,9 +33,9 @@ bool is_token(const std::string& shown, const TokenSource& tokens) {
 
 }  // namespace
 
-Gateway::Gateway(const ClusterFile& cluster, NodeId self)
+Gateway::Gateway(const ClusterFile& cluster, NodeId self, CurrentCluster current)
     : self_(self),
-      cluster_path_(cluster.path),
+      current_(std::move(current)),
       scratch_(cluster.nodes.at(self).dir),
       tokens_(watch_tokens(cluster.token_file())),
       read_only_tokens_(watch_tokens(cluster.read_only_token_file(), false)),
@@ -59,10 +59,10 @@ Gateway::Access Gateway::access_of(const RequestHead& request) const {
 std::shared_ptr<ClusterClient> Gateway::client() {
   const std::lock_guard lock(mutex_);
   last_used_ms_ = steady_ms();
-  const auto written = std::filesystem::last_write_time(cluster_path_);
-  if (client_ && written == cluster_written_) return client_;
-  client_ = std::make_shared<ClusterClient>(ClusterFile::load(cluster_path_), read_budget_);
-  cluster_written_ = written;
+  const auto cluster = current_();
+  if (!client_ || (cluster != clients_cluster_ && *cluster != *clients_cluster_))
+    client_ = std::make_shared<ClusterClient>(*cluster, read_budget_);
+  clients_cluster_ = cluster;
   return client_;
 }
 

@@ -4,6 +4,7 @@
 
 #include "catalog/tokens.h"
 #include "client/cluster_client.h"
+#include "http/http_server.h"
 #include "http/lookup_statistics.h"
 #include "http/request_head.h"
 
@@ -13,7 +14,7 @@ namespace prefixsort {
 // and limits on the transfers of keys and their memory. Thread-safe.
 class Gateway {
  public:
-  Gateway(const ClusterFile& cluster, NodeId self);
+  Gateway(const ClusterFile& cluster, NodeId self, CurrentCluster current);
 
   const Path& scratch() const { return scratch_; }
   NodeId self() const { return self_; }
@@ -66,7 +67,7 @@ class Gateway {
   };
 
   NodeId self_;
-  Path cluster_path_;
+  CurrentCluster current_;
   Path scratch_;
   TokenSource tokens_;
   TokenSource read_only_tokens_;
@@ -84,7 +85,7 @@ class Gateway {
   LookupStatistics lookups_;
   std::mutex mutex_;
   std::shared_ptr<ClusterClient> client_;
-  std::filesystem::file_time_type cluster_written_;
+  std::shared_ptr<const ClusterFile> clients_cluster_;
   int64_t last_used_ms_ = 0;
 };
 

@@ -12,8 +12,8 @@ from cases.rig.hosts import HostCluster
 from cases.rig.inputs import local_files, sorted_lines
 
 
-def night_under_added_leader(spoil):
-    """Calls `spoil` with n0's folder. Returns the exit status, messages and whether the table is whole."""
+def let_added_host_lead(spoil):
+    """Calls `spoil` with n0's folder. Returns the cluster, and the keys and pattern of its local files."""
     c = HostCluster(4, start=False)
     shell(f"mount -t tmpfs -o size=1M none {c.etc(0)}")
     shutil.copytree(c.admin, c.etc(0), dirs_exist_ok=True)
@@ -35,6 +35,12 @@ def night_under_added_leader(spoil):
         if c.ready(6, must=False) and c.leader_number() == 4:
             break
     assert c.leader_number() == 4, "n4 never led"
+    return c, keys, pattern
+
+
+def night_under_added_leader(spoil):
+    """Returns the exit status, messages and whether the table is whole."""
+    c, keys, pattern = let_added_host_lead(spoil)
     status, _, said = c.attempt("submit", "index", "--local", pattern, "--patience", "10s", timeout=70)
     return status, said, status == 0 and c.must("cat", "index") == sorted_lines(keys)
 
