@@ -67,6 +67,7 @@ void FileDigester::add(uint64_t offset, std::string_view bytes) {
 Hash128 FileDigester::finish_taken() {
   takes_lines_ = true;
   read_up_to(end_, [] {});
+  if (file_.is_object()) file_.check_unchanged();  // its reader's check came before those bytes
   return sum_;
 }
 

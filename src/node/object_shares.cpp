@@ -5,13 +5,14 @@
 namespace prefixsort {
 namespace {
 
-// Nothing if the object has no checksum. A compressed one has been read whole already, as its first piece.
-std::optional<Hash128> true_digest(const InputFile& object, const std::string& secret, Hash128 first_piece) {
+// A compressed object has been read whole already, as its first piece. One with no checksum is read twice,
+// unless its ETag turns out to be its MD5 after all.
+Hash128 true_digest(const InputFile& object, const std::string& secret, Hash128 first_piece) {
   const std::string head = object.read_at(0, std::min<uint64_t>(object.size(), kHeadBytes));
   if (detect_compression(head, object.path().string()) != Compression::kNone) return first_piece;
   FileDigester digester(object, secret);
   if (!object.read_checked([&](uint64_t offset, std::string_view bytes) { digester.add(offset, bytes); }))
-    return std::nullopt;
+    return digester.finish();
   return digester.finish_taken();
 }
 
@@ -35,11 +36,9 @@ void note_object_shares(const Listing& files, const pb::SortSplits& command, con
     if (piece->begin > 0) continue;
     InputFile object = files.open(*piece).file;
     object.stop_by([&] { task.check(); });
-    if (const std::optional<Hash128> whole = true_digest(object, command.secret(), digest)) {
-      share.mutable_whole()->set_name(shortened(file.path));
-      share.mutable_whole()->set_bytes(file.bytes);
-      share.mutable_whole()->set_digest(static_cast<uint64_t>(*whole));
-    }
+    share.mutable_whole()->set_name(shortened(file.path));
+    share.mutable_whole()->set_bytes(file.bytes);
+    share.mutable_whole()->set_digest(static_cast<uint64_t>(true_digest(object, command.secret(), digest)));
   }
 }
 
