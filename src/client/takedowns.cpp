@@ -23,12 +23,17 @@ pb::TakedownList ask(ClusterClient& client, const std::string& table, pb::Takedo
 
 void send_pieces(ClusterClient& client, const std::string& table, pb::Takedown& takedown) {
   const std::string bytes = takedown.hidden().SerializeAsString();
+  const uint64_t listed_bytes = HiddenKeys(takedown.hidden()).listed_bytes();
   takedown.clear_hidden();
   for (size_t at = 0; at < bytes.size(); at += kPieceBytes) {
     pb::TakedownRequest request;
     request.mutable_piece()->set_request(takedown.request());
     request.mutable_piece()->set_number(takedown.pieces());
     request.mutable_piece()->set_bytes(bytes.substr(at, kPieceBytes));
+    if (at == 0) {
+      request.mutable_piece()->set_whole_bytes(bytes.size());
+      request.mutable_piece()->set_listed_bytes(listed_bytes);
+    }
     ask(client, table, std::move(request));
     takedown.set_pieces(takedown.pieces() + 1);
   }

@@ -25,4 +25,11 @@ void choose_to_apply_by_range(pb::JobRecord& record, const pb::Dataset& chunks, 
 pb::RemovalChunks place_removals(const pb::Dataset& chunks, const JobFiles& files, const World& world,
                                  const Bounds& bounds);
 
+// Beside this much input a node, the whole lists are cheap, and the keys that stay then prove their share of
+// D. Ranges add up only if all readings of a split agree on this, so it must not depend on how splits are
+// grouped.
+constexpr bool origins_apply_lists(uint64_t node_input_bytes, uint64_t listed_bytes) {
+  return listed_bytes == 0 || node_input_bytes > 8 * listed_bytes;
+}
+
 }  // namespace prefixsort

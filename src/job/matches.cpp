@@ -4,7 +4,20 @@
 
 namespace prefixsort {
 
-MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const Ids& sources,
+void MatchCount::note_sources(const JobFiles& files, const Ids& sources, pb::Report& report) {
+  MatchCount count;
+  for (const uint64_t source : sources) {
+    const pb::Matches& matches = files.sources.at(source).matches();
+    count.add(matches);
+    if (!matches.repeats()) count.least_ = std::max(count.least_, matches.keys());
+  }
+  pb::Matches& all = *report.mutable_source_matches() = count.signs_;
+  all.mutable_hashes()->Assign(count.hashes_.begin(), count.hashes_.end());
+  all.set_keys(count.hashes_.size() + count.most_unhashed_);
+  report.set_least_source_matches(count.least_);
+}
+
+MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const pb::Report& noted,
                        const Ids& winners) {
   for (const pb::Chunk& chunk : chunks.chunks()) {
     listed_ += chunk.role() == pb::Chunk::REMOVED_KEYS ? chunk.totals().keys() : 0;
@@ -16,15 +29,9 @@ MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const I
     add(matches);
     least_ += matches.repeats() ? 0 : matches.keys();
   }
-  for (const uint64_t source : sources) {
-    const auto found = files.sources.find(source);
-    if (found == files.sources.end()) {
-      most_unhashed_ += listed_;
-      continue;
-    }
-    add(found->second.matches());
-    if (!found->second.matches().repeats()) least_ = std::max(least_, found->second.matches().keys());
-  }
+  add(noted.source_matches());
+  least_ = std::max(least_, noted.least_source_matches());
+  if (!noted.has_source_matches()) most_unhashed_ += listed_;  // release 0.6.0 made the plan
 }
 
 void MatchCount::add(const pb::Matches& matches) {

@@ -10,8 +10,11 @@ namespace prefixsort {
 // found in several of those. For a short list their hashes tell, and for a long one only bounds may be known.
 class MatchCount {
  public:
-  // `chunks` are the job's own.
-  MatchCount(const pb::Dataset& chunks, const JobFiles& files, const Ids& sources, const Ids& winners);
+  // Sources may be lost before the commit, once no range needs them, so `report` keeps what they found.
+  static void note_sources(const JobFiles& files, const Ids& sources, pb::Report& report);
+
+  // `chunks` are the job's own, and `noted` is that report.
+  MatchCount(const pb::Dataset& chunks, const JobFiles& files, const pb::Report& noted, const Ids& winners);
 
   // What an earlier job found in files that this one has not read. Release 0.4.0 did not note that.
   void add_reused(const pb::InputFiles& files);
@@ -21,6 +24,7 @@ class MatchCount {
   pb::Matches sum() const;
 
  private:
+  MatchCount() = default;
   void add(const pb::Matches& matches);
 
   uint64_t listed_ = 0;

@@ -4,15 +4,10 @@
 
 #include <algorithm>
 #include <set>
+#include "job/listed_keys.h"
 #include "job/sifting.h"
 
 namespace prefixsort {
-namespace {
-
-// So that a lost node's share of the files can be sorted again by this many others at once.
-constexpr size_t kSharesPerNode = 64;
-
-}  // namespace
 
 Splits::Splits(const JobSetting& job)
     : job_(job), kind_(job.record.spec().input_kind()), local_nodes_(to_ids(job.record.local_nodes())) {
@@ -28,6 +23,7 @@ Splits::Splits(const JobSetting& job)
     }
   }
   std::ranges::sort(chunks_, {}, [](const LoadedChunk& one) { return std::pair(one.load, one.chunk->id()); });
+  for (const LoadedChunk& one : chunks_) chunks_bytes_ += one.chunk->totals().bytes();
   count_ = chunks_.size();
   if (shared()) count_ = kSharesPerNode * job.record.nodes();
   if (local()) count_ = local_nodes_.size();
@@ -85,6 +81,8 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
     command.set_skip_cdx_header(job_.record.spec().skip_cdx_header());
     return command;
   }
+  if (origins_apply_lists(chunks_bytes_ / job_.record.nodes(), command.listed_bytes()))
+    command.clear_listed_bytes();
   std::map<uint64_t, Ids> chunks;
   Totals expected;
   for (const uint64_t split : splits) {

@@ -7,6 +7,9 @@
 
 namespace prefixsort {
 
+// So that a lost node's share of the files can be sorted again by this many others at once.
+constexpr size_t kSharesPerNode = 64;
+
 // A job's input, as numbered splits: a node's own files, a share of the shared files, or a chunk.
 class Splits {
  public:
@@ -46,6 +49,7 @@ class Splits {
   size_t count_ = 0;
   Ids local_nodes_;
   std::vector<LoadedChunk> chunks_;  // by load, and then by ascending id
+  uint64_t chunks_bytes_ = 0;
   Totals dropped_headers_;
 };
 

@@ -43,6 +43,11 @@ void JobRun::go_on() {
     return paid;
   });
   machine_.advance();
+  if (machine_.source_set() && !record_.spec().removals_digest().empty() && !report_.has_source_matches()) {
+    MatchCount::note_sources(job_.files, machine_.sources(), report_);
+    job_.budget.charge(report_.source_matches().ByteSizeLong() *
+                       (job_.keepers + 2));  // it goes with the plan
+  }
   if (const auto& source_set = machine_.source_set(); source_set && machine_.wants_plan()) {
     note_inputs();
     planner_.begin(*source_set);
@@ -168,7 +173,7 @@ void JobRun::commit(const Scheduler& scheduler) {
   TallyBase base;
   if (job_.base && uses_base())
     base = {job_.base->version.totals(), job_.extends_base(), scheduler.shared_segments()};
-  MatchCount matches(job_.chunks, job_.files, machine_.sources(), winners);
+  MatchCount matches(job_.chunks, job_.files, report_, winners);
   const auto base_files = job_.extends_base() ? job_.base_files() : std::nullopt;
   if (base_files && !record_.spec().merge()) matches.add_reused(*base_files);
   matches.check();
@@ -210,6 +215,8 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_error(error);
   record_.set_ended_unix_ms(context_.host.unix_ms());
   note_inputs();
+  report_.clear_source_matches();
+  report_.clear_least_source_matches();
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
   absent_ = machine_.crashed(true);
   name_crashed();

@@ -174,7 +174,7 @@ void Records::check(const Change& change) const {
 uint64_t Records::write(const Change& change, Charge charge) {
   check(change);
   // Of all large records, only a takedown needs no file to be written first, which a full disk would refuse.
-  uint64_t takedown_bytes = 0;
+  uint64_t takedown_bytes = change.expected_bytes_;
   for (const auto& [key, value] : change.values_) {
     const bool is_takedown = key.starts_with("takedown/") || key.starts_with("piece/");
     if (is_takedown && (!values_.contains(key) || value.size() > values_.at(key).size()))

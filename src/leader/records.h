@@ -37,12 +37,18 @@ class Records {
     Change& drop(std::string_view kind, uint64_t job);
     Change& put_dataset(const std::string& name, uint64_t job);          // job 0 removes the name
     Change& put_table(const std::string& name, const pb::Table& table);  // one without versions is removed
+    // The disks must have room for so many bytes of takedowns that will follow, too.
+    Change& expect(uint64_t bytes) {
+      expected_bytes_ = bytes;
+      return *this;
+    }
 
     bool empty() const { return values_.empty(); }
 
    private:
     friend class Records;
     Catalog::Records values_;
+    uint64_t expected_bytes_ = 0;
   };
 
   // `write` is called with `state_mutex` held, and lets go of it while it waits for the catalogue.

@@ -40,22 +40,30 @@ void step_towards(Records& records, const std::string& table, uint64_t request,
   }
 }
 
-void add_piece(LeaderContext& context, const pb::TakedownPiece& piece) {
+// Of `listed_bytes`, the leader holds `held_bytes` already.
+void check_fits(LeaderContext& context, const std::string& table, uint64_t listed_bytes,
+                uint64_t held_bytes) {
+  context.memory.check((3 * listed_bytes) - held_bytes);
+  for (const uint64_t id : takedowns_in_force(context.records, table))
+    listed_bytes += context.records.takedowns(table).at(id).hidden.listed_bytes();
+  check_hidden_bytes(listed_bytes, context.host.cluster->memory_bytes);
+}
+
+// The room that pieces have taken on the disks comes back only when the logs are compacted.
+void add_piece(LeaderContext& context, const std::string& table, const pb::TakedownPiece& piece) {
   const std::string kind = Records::piece_kind(piece.request());
   if (context.records.has(kind, piece.number())) return;
+  if (piece.number() == 0) check_fits(context, table, piece.listed_bytes(), 0);
   context.memory.check(piece.bytes().size());
-  context.records.write(Records::Change().put(kind, piece.number(), piece), {});
+  context.records.write(Records::Change().put(kind, piece.number(), piece).expect(piece.whole_bytes()), {});
 }
 
 void add(LeaderContext& context, const std::string& table, pb::Takedown takedown) {
   Records& records = context.records;
   const pb::HiddenKeys hidden = records.hidden_of(takedown);
-  uint64_t bytes = HiddenKeys(hidden).listed_bytes();
-  const uint64_t held_bytes = takedown.pieces() == 0 ? 0 : std::min<uint64_t>(bytes, hidden.ByteSizeLong());
-  context.memory.check((3 * bytes) - held_bytes);
-  for (const uint64_t id : takedowns_in_force(records, table))
-    bytes += records.takedowns(table).at(id).hidden.listed_bytes();
-  check_hidden_bytes(bytes, context.host.cluster->memory_bytes);
+  const uint64_t bytes = HiddenKeys(hidden).listed_bytes();
+  check_fits(context, table, bytes,
+             takedown.pieces() == 0 ? 0 : std::min<uint64_t>(bytes, hidden.ByteSizeLong()));
   takedown.set_id(records.takedowns(table).size() + 1);
   takedown.set_table(table);
   takedown.set_added_unix_ms(context.host.unix_ms());
@@ -111,7 +119,7 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
   const std::string& table = request.table();
   if (request.has_piece()) {
     step_towards(context.records, table, request.piece().request(),
-                 [&] { add_piece(context, request.piece()); });
+                 [&] { add_piece(context, table, request.piece()); });
     return {};
   }
   if (request.has_add())

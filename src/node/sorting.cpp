@@ -7,6 +7,8 @@
 #include "base/log.h"
 #include "delta/sieve.h"
 #include "input/read_ahead.h"
+#include "job/listed_keys.h"
+#include "job/splits.h"
 #include "node/input_files.h"
 #include "node/object_shares.h"
 #include "node/removal_lists.h"
@@ -53,6 +55,13 @@ Runs remove_keys(const Runs& runs, const Removals& removals, File file, const Ke
   metadata.mutable_input()->set_removed_bytes(left.left_out.bytes);
   *metadata.mutable_matches() = left.matches;
   return {{path}, left.kept, left.prefix_credit, left.front_coded_bytes};
+}
+
+// Of the chunks, only the leader knows all. It names no listed bytes if they are enough.
+uint64_t node_input_bytes(const pb::SortSplits& command, const Listing* files, const Totals& sorted) {
+  if (files == nullptr) return 0;
+  return command.input_kind() == pb::INPUT_LOCAL ? sorted.bytes
+                                                 : files->bytes() * kSharesPerNode / command.split_count();
 }
 
 struct SortTerms {
@@ -137,8 +146,8 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   memory.reset();
   const Draft filtered(node.store.draft_path());
   if (command.has_removals() && runs.totals.keys > 0) {
-    // Beside this much input the whole lists are cheap, and the keys that stay then prove their share of D.
-    const bool applies_lists = runs.totals.bytes > 8 * command.listed_bytes();
+    const bool applies_lists =
+        origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes());
     const auto removals =
         (applies_lists ? fetch_removals : fetch_takedowns)(node, job, [&] { task.check(); });
     if (applies_lists || !removals->taken_down.empty()) {

@@ -1,0 +1,43 @@
+"""The nightly command has a `--remove` list with CRLF line ends, whose keys first come in tonight's file.
+Tonight's ranges are done, and wait on slow links for their second copies, when the leader's node is killed
+and started again. The job must fail and name the CRs, as it does in the control, where nothing is killed.
+
+With `lf` the list is sound and all of its keys are in the input, so the report must not call them unmatched.
+With `everyone` all nodes are killed and started again."""
+
+import re
+
+from cases.rig.basics import ROOT, say, until
+from cases.rig.inputs import url_keys
+from cases.rig.machines import MachineCluster
+
+
+def show(control, lf=False, everyone=False):
+    c = MachineCluster(4)
+    new = [key + b"?new" for key in url_keys("40K", 2)]
+    listed = set(new[::4])
+    remove = c.write("list", [key + (b"" if lf else b"\r") for key in listed])
+    nightly = "submit", "t", "--shared", ROOT + "/in/night-*", "--remove", remove
+    c.write("night-1", url_keys("40M", 1))
+    ranges = c.commit(*nightly, "--mirror", "never")["ranges"]
+    c.write("night-2", new)
+    leader = c.leader_number()
+
+    c.slow_links("1mbit")
+    job = c.detach(*nightly)
+
+    def ranges_done():
+        return set(re.findall(rf"job {job}: range (\d+): changes", "".join(map(c.log, range(4)))))
+
+    until(lambda: len(ranges_done()) >= ranges, "all ranges", 100)
+    assert c.json("job", "status", job, "--json")["state"] == "running", "the job had already ended"
+    if not control:
+        c.kill(*(range(4) if everyone else [leader]))
+        c.start(*range(4))
+    c.slow_links("1gbit")
+    status, _, said = c.attempt("job", "wait", job)
+    say(said)
+    stay = len(listed & set(c.keys("t")))
+    counts = c.report(job)["listed"]
+    saw = f"job wait exits {status}; {stay} of {len(listed)} listed keys are in the table; listed: {counts}"
+    return (counts["unmatched"] > 0 if lf else status == 0), saw
