@@ -378,11 +378,20 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
     matcher.prepare(list);
   }
   Listings listings;
-  call_nodes(requests, [&](NodeId node, const std::string& body) {
+  const auto take_listing = [&](NodeId node, const std::string& body) {
+    if (body.empty()) return;  // it has no more than before
     const pb::ListedInput& listed = listings[node] = parse<pb::ListedInput>(body);
     if (!listed.unmatched().empty())
       throw Error(Fault::kBadInput, describe_unmatched(listed.unmatched(), {cluster.nodes[node].name}));
-  });
+  };
+  call_nodes(requests, take_listing);
+  // Nodes list at different times, so a file may have moved from a later one to an earlier one.
+  std::map<NodeId, pb::Request> second_looks = requests;
+  for (auto& [node, request] : second_looks) {
+    *request.mutable_list_input()->mutable_must_find() = listings[node].listing();
+    request.mutable_list_input()->set_only_if_more(true);
+  }
+  if (nodes.size() > 1) call_nodes(second_looks, take_listing);
   std::map<NodeId, pb::Request> comparisons;
   for (const auto& [node, compare] : give_files_owners(listings))
     *(comparisons[node] = requests[node]).mutable_list_input()->mutable_compare() = compare;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/disk_call.h"
+#include "input/file_status.h"
 #include "s3/url.h"
 
 namespace prefixsort {
@@ -37,10 +38,11 @@ ListedFile status_of(const Path& path) {
 
 // Whatever arrives gets a new time of change, and its folder a new time of modification.
 std::optional<Suspect> nearest_suspect(const Path& file, uint64_t since_ns) {
+  const auto may_be_new = [&](uint64_t time_ns) { return time_ns + longest_step_ns(time_ns) > since_ns; };
   ListedFile own = status_of(file);
   for (Path step = file; step.has_relative_path(); step = step.parent_path()) {
     ListedFile folder = status_of(step.parent_path());
-    if (own.changed_ns > since_ns && folder.modified_ns > since_ns)
+    if (may_be_new(own.changed_ns) && may_be_new(folder.modified_ns))
       return Suspect{{step}, step == file, own.changed_ns};
     own = std::move(folder);
   }

@@ -95,7 +95,7 @@ void InputSurvey::advance() {
   if (unlisted_.empty() && !listed_.empty()) renew_samples();
   // A file may have moved to any node, so none is known until all have listed theirs.
   if (!listed_.empty() && (unlisted_.empty() || (!matcher_ && fixed_.empty()))) {
-    if (!has_owners()) return;
+    if (start_second_looks() || !has_owners()) return;
     if (matcher_ && !std::exchange(guessed_, true) && start_digests()) return;
     if (matcher_) input_.set_reuses_files(matcher_->mark_known(listed_));
     if (matcher_ && !input_.reuses_files()) input_.set_files_unused(matcher_->why_not());
@@ -151,6 +151,18 @@ void InputSurvey::renew_samples() {
   }
 }
 
+// Nodes list at different times, so a file may have moved from a later one to an earlier one.
+bool InputSurvey::start_second_looks() {
+  if (listed_.size() < 2 || std::exchange(has_looked_again_, true)) return false;
+  for (const auto& [node, listed] : listed_) {
+    if (!job_.world.up(node)) continue;
+    asked_.erase(node);
+    job_.budget.charge(job_.record.spec().ByteSizeLong() + PlanBudget::kTaskBytes);
+    ask(node);
+  }
+  return !listing_.empty();
+}
+
 // Any node can list shared files in place of one that hangs, and the first answer counts.
 bool InputSurvey::awaits_listings() {
   job_.hung_listers.clear();
@@ -174,6 +186,14 @@ void InputSurvey::ask(NodeId node) {
     list.set_table(keeps_hashes_for(record_));
     list.set_base_job(record_.base_job());
   }
+  if (listed_.contains(node)) {
+    *list.mutable_must_find() = listed_[node].listing();
+    list.set_only_if_more(true);
+  } else if (fixed_.contains(node) && fixed_[node].places().empty()) {
+    // A new leader lacks the first samples, and only the same files give them again.
+    *list.mutable_must_find() = fixed_[node].listing();
+  }
+  if (!asked_.contains(node)) job_.budget.charge(list.must_find().ByteSizeLong());
   if (!asked_.insert(node).second && !job_.pay_to_list_again(request.ByteSizeLong() + PlanBudget::kTaskBytes))
     return;
   listing_.insert(node);
@@ -192,6 +212,7 @@ void InputSurvey::take(NodeId node, const Reply& reply) {
                              fmt::format("no file matches {}; check the pattern and the nodes' input roots",
                                          listed.unmatched())});
   }
+  if (!listed.has_listing()) return;  // it has no more than before
   if (fixed_.contains(node)) {
     for (const auto& [place, samples] : fixed_[node].places())
       (*listed.mutable_places())[place].mutable_hashes()->MergeFrom(samples.hashes());
@@ -312,6 +333,7 @@ void InputSurvey::store() {
   matcher_.reset();
   unconfirmed_.reset();
   compared_.clear();
+  has_looked_again_ = false;
   fixed_.insert(listed_.begin(), listed_.end());
   if (unlisted_.empty()) fixed_.clear();
   uint64_t files = 0;

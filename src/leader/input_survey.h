@@ -26,6 +26,7 @@ class InputSurvey {
   void note_error(NodeId node, const Error& error);
   void check_matches();
   void renew_samples();
+  bool start_second_looks();
   bool awaits_witnesses();
   bool has_owners();
   void compare(NodeId node, const pb::CompareListings& listings);
@@ -51,6 +52,7 @@ class InputSurvey {
   std::optional<ListingWitnesses> witnesses_;
   bool is_overruled_ = false;  // they have had the first listing dropped
   bool has_renewed_ = false;
+  bool has_looked_again_ = false;  // at `listed_`
   bool guessed_ = false;
   std::set<NodeId> listing_;                                         // whose calls are open
   std::map<uint64_t, std::pair<NodeId, pb::SortSplits>> digesting_;  // the calls that are waited for

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/disk_call.h"
 #include "input/file_samples.h"
 
 namespace prefixsort {
@@ -16,12 +17,28 @@ namespace {
        cluster->nodes.at(std::min(one, other)).name, cluster->nodes.at(std::max(one, other)).name, files);
 }
 
+// Whether two nodes' forms of a pattern differ only in the way to one folder.
+bool lead_to_one_folder(const std::string& one, const std::string& other) {
+  if (one == other) return true;
+  const size_t alike =
+      std::mismatch(one.rbegin(), one.rend(), other.rbegin(), other.rend()).first - one.rbegin();
+  const size_t rest = one.size() - std::min(one.find('/', one.size() - alike), one.size());
+  const DiskCall call(Storage::kInput);
+  std::error_code absent;
+  return std::filesystem::equivalent(one.substr(0, one.size() - rest), other.substr(0, other.size() - rest),
+                                     absent);
+}
+
 // What this node's patterns match now, but did not when it listed them, has arrived since.
-void check_alike(NodeContext& node, const FileLister& own, const pb::CompareListings& listings) {
+void check_alike(NodeContext& node, const FileLister::Patterns& patterns, const FileLister& own,
+                 const pb::CompareListings& listings) {
   std::set<uint64_t> seen;
   for (const pb::FileListing& theirs : listings.alike()) {
     if (!seen.insert(theirs.inodes()).second) continue;
-    const std::optional<Listing> files = own.find(theirs);
+    // A listing is known by its paths, which may have its node's name in them.
+    const FileLister other(node, patterns, theirs.node());
+    const bool is_linked = std::ranges::equal(own.patterns(), other.patterns(), lead_to_one_folder);
+    const std::optional<Listing> files = (is_linked ? other : own).find(theirs);
     if (!files || take_samples(*files).inodes != theirs.inodes())
       refuse_overlap(node, node.self.node, theirs.node(), "some of " + own.list().describe());
   }
@@ -89,7 +106,7 @@ void add_samples(const Listing& files, pb::ListedInput& listed) {
 void compare_listings(NodeContext& node, const FileLister::Patterns& patterns,
                       const pb::CompareListings& listings) {
   const FileLister own(node, patterns, node.self.node);
-  check_alike(node, own, listings);
+  check_alike(node, patterns, own, listings);
   check_suspects(node, own, listings);
   // Without {node}, a node that sees another's files has listed them too.
   if (std::ranges::equal(own.patterns(), patterns)) return;

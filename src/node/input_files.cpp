@@ -98,6 +98,14 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
     return {};
   }
   const FileLister lister = lister_of(node, request.patterns(), request.local());
+  if (request.only_if_more() && lister.is_as_fixed(lister.list(), request.must_find())) return {};
+  if (request.has_must_find()) {
+    pb::SortSplits earlier;
+    earlier.set_input_kind(pb::INPUT_LOCAL);
+    *earlier.mutable_patterns() = request.patterns();
+    *earlier.mutable_listing() = request.must_find();
+    list_fixed(node, {}, earlier);
+  }
   const TimedListing timed =
       request.as_witness() ? TimedListing{lister.list()} : settle_listing([&] { return lister.list(); });
   const Listing& files = timed.files;
