@@ -127,6 +127,9 @@ Verdict judge(const Branch& higher, const Branch& lower, const KeeperAnswers& an
   // A leader on these very hosts chose to go on without the others.
   if (has_further_gap(higher.tip.config, lower.tip.config) && (is_of_these_hosts || higher.has_etcd)) {
     const bool may_be_one_machine = lower.outnumbers(higher) && !can_do_without(higher, lower);
+    // A sound keeper's host has not noted the gap, so either all of those machines went back or this one did.
+    const bool is_sound = answers.at(*lower.witnesses.begin()).standing() == keeper::SOUND;
+    if (may_be_one_machine && is_sound && !higher.has_etcd) return Verdict::kLower;
     return lower.has_etcd || (higher.has_etcd && may_be_one_machine) ? Verdict::kUnclear : Verdict::kHigher;
   }
   if (lower.is_backed_by_etcd() || (lower.has_etcd && !is_of_these_hosts) || lower.outnumbers(higher))

@@ -146,11 +146,23 @@ TEST(Descent, EqualStampsOfTwoHistoriesAreToldApart) {
 TEST(Descent, AGapPassesOverWritesOnlyIfItWasMadeOnTheseHosts) {
   const CatalogState start = founded();
   const CatalogState passed_over = elect(start, 2);
-  KeeperAnswers answers = sound_keepers({elect(start, 1500), passed_over, passed_over, passed_over});
+  CatalogState recovered = elect(start, 1500);
+  recovered.config.mutable_rules(0)->add_required(0);
+  KeeperAnswers answers = sound_keepers({recovered, passed_over, passed_over, passed_over});
   EXPECT_EQ(taken(answers), 1500);
   EXPECT_EQ(taken(answers, passed_over), 0);
+  answers = sound_keepers({elect(start, 1500), passed_over, passed_over, passed_over});
+  for (auto& [node, answer] : answers) answer.set_standing(keeper::DOUBTFUL);
+  EXPECT_EQ(taken(answers), 1500);
   answers[0].set_has_foreign_gap(true);
   EXPECT_EQ(taken(answers), 2);
+}
+
+TEST(Descent, OneMachinesGapDoesNotOutweighKeepersThatWouldHaveSeenIt) {
+  const CatalogState live = elect(founded(), 2);
+  const KeeperAnswers answers = sound_keepers({elect(founded(), 1500), live, live, live});
+  EXPECT_EQ(taken(answers), 2);
+  EXPECT_EQ(taken(answers, live), 2);
 }
 
 TEST(Descent, TwoRestoresOfOneBackupThatDrawTheSameEpochAreToldApart) {

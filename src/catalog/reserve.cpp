@@ -66,10 +66,11 @@ void rewrite_file(const Path& path, std::string_view bytes) {
   std::error_code error;
   fs::resize_file(spare, bytes.size(), error);
   if (!error) fs::remove(old, error);
-  if (!error) fs::create_hard_link(path, old, error);
   if (error) fail(Fault::kDisk, "cannot write {}: {}", path.string(), error.message());
+  // The link only saves the old block. If it fails, or its renaming does, the next call makes a spare.
+  fs::create_hard_link(path, old, error);
   publish_file(spare, path);
-  fs::rename(old, spare, error);  // if this fails, the next call makes a spare
+  fs::rename(old, spare, error);
 }
 
 }  // namespace prefixsort

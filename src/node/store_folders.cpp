@@ -36,7 +36,8 @@ Store::Store(const Path& folder, const std::string& node_name)
       data_(folder / "data"),
       scratch_(folder / "scratch"),
       disk_(folder / "identity") {
-  // The folder stays, since a full disk may not give its block back.
+  // The folder stays, since a full disk may not give its block back. Behind a link may be others' files.
+  if (fs::is_symlink(scratch_)) fs::remove(scratch_);
   make_folder(scratch_);
   for (const auto& entry : fs::directory_iterator(scratch_)) fs::remove_all(entry.path());
   make_folder(data_);
