@@ -48,15 +48,16 @@ std::vector<std::string_view> last_words(std::string_view text) {
   return words;
 }
 
-// As `text/html` or `text/html;charset=utf-8`.
+// As `text/html`, `text/html,` or `text/html;charset=utf-8`.
 bool starts_with_type(std::string_view word) {
+  if (word.ends_with(',')) word.remove_suffix(1);
   const std::string_view type = word.substr(0, word.find(';'));
   return std::ranges::count(type, '/') == 1 && !type.starts_with('/') && !type.ends_with('/') &&
          type.find_first_of(R"(()<>@,:\"[]?=)") == std::string_view::npos;
 }
 
-// Of the words of a URL and a type, the type's first. A type has spaces only in or before its parameters.
-size_t find_type(std::span<const std::string_view> words) {
+// Of the words of a URL and types, the last type's first. A type has spaces only in or before its parameters.
+size_t find_last_type(std::span<const std::string_view> words) {
   size_t last = words.size() - 1;
   for (size_t at = last; at > 0; --at) {
     if (!starts_with_type(words[at])) continue;
@@ -70,6 +71,16 @@ size_t find_type(std::span<const std::string_view> words) {
   while (last > 1 && words[last - 1].ends_with(';') && words[last].find('=') != std::string_view::npos)
     --last;
   return last;
+}
+
+// A header that was sent twice gives a list, as `text/html; charset=utf-8, text/html`.
+size_t find_type(std::span<const std::string_view> words) {
+  size_t first = find_last_type(words);
+  if (words.back() == "-" || words.back() == "unk") return first;
+  for (size_t at = first - 1; at > 0 && (words[at].ends_with(',') || words[at].ends_with(';')); --at) {
+    if (starts_with_type(words[at])) first = at;
+  }
+  return first;
 }
 
 // A hash in Base32 or hex, perhaps after the name of its algorithm.
