@@ -113,10 +113,12 @@ void copy_access(const Path& old, const File& draft) {
   const uid_t owner = may_be_stranger(status.st_uid, "uid") && !has_known_owner(old) ? kNoId : status.st_uid;
   const gid_t group = may_be_stranger(status.st_gid, "gid") ? kNoId : status.st_gid;
   // Only root may give a file away, but any member may keep its group.
-  const bool keeps_owner = owner != kNoId && ::fchown(draft.descriptor(), owner, kNoId) == 0;
+  const bool keeps_owner = owner != kNoId && (::fchown(draft.descriptor(), owner, kNoId) == 0 ||
+                                              (is_folder && of_draft.st_uid == owner));
   // An owner's old file and new one get their group in one way, from the account or from the folder.
-  const bool keeps_group = group == kNoId ? keeps_owner && of_draft.st_gid == status.st_gid
-                                          : ::fchown(draft.descriptor(), kNoId, group) == 0;
+  const bool keeps_group = group == kNoId
+                               ? keeps_owner && of_draft.st_gid == status.st_gid
+                               : ::fchown(draft.descriptor(), kNoId, group) == 0 || of_draft.st_gid == group;
   mode_t mode = status.st_mode & (is_folder ? ALLPERMS : ACCESSPERMS);
   Acl acl = read_acl(old, kAccessAcl);
   // With an ACL the group's bits are its mask, and the kernel ignores one whose mask is empty.
@@ -129,8 +131,13 @@ void copy_access(const Path& old, const File& draft) {
     const mode_t common = (mode >> 3) & mode & S_IRWXO;
     mode = (mode & (S_IRWXU | S_ISVTX)) | (common << 3) | common;
   }
-  if (!write_acl(draft, kAccessAcl, acl) ||
-      (is_folder && !write_acl(draft, kDefaultAcl, read_acl(old, kDefaultAcl))))
+  const Acl inherited = is_folder ? read_acl(old, kDefaultAcl) : Acl();
+  // A shared draft may be that of a node with another account, which alone may change it.
+  if (is_folder && of_draft.st_uid != ::geteuid() && ::geteuid() != 0 &&
+      (of_draft.st_mode & ACCESSPERMS) == (mode & ACCESSPERMS) && read_acl(draft.path(), kAccessAcl) == acl &&
+      read_acl(draft.path(), kDefaultAcl) == inherited)
+    return;
+  if (!write_acl(draft, kAccessAcl, acl) || (is_folder && !write_acl(draft, kDefaultAcl, inherited)))
     fail_to_copy(old);
   // File systems such as FAT have one mode for all files, and refuse.
   ::fchmod(draft.descriptor(), mode);
