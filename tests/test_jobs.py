@@ -309,3 +309,11 @@ def test_cdx_lines_arrive_unchanged_though_they_travel_folded(shared_cluster, na
     ]
     submit(shared_cluster, name, *place(shared_cluster, name, "local", deal(keys)))
     assert read(shared_cluster, name) == sorted(keys)
+
+
+@pytest.mark.parametrize("words", [["KEYS"], ["--shared", "KEYS"], ["--remove", "KEYS"], ["--no-such"]])
+def test_a_report_that_is_named_by_mistake_destroys_no_input(shared_cluster, tmp_path, words):
+    (keys := tmp_path / "keys").write_bytes(b"b\na\n")
+    words = [keys if word == "KEYS" else word for word in words]
+    done = shared_cluster.run("submit", "slip", *words, "--report", keys, stdin=b"c\n", check=False)
+    assert (done.returncode, keys.read_bytes()) == (2, b"b\na\n")

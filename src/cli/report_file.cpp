@@ -1,6 +1,8 @@
 #include "cli/report_file.h"
 
 #include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
 #include <string_view>
 
 namespace prefixsort {
@@ -19,9 +21,11 @@ void clear_report(const CLI::App& program, std::span<char*> words) {
     if (word.starts_with(kJoined)) report = word.substr(kJoined.size());
     last = word;
   }
-  // The command says so if it cannot write there.
+  // The command says so if it cannot write there. Wrong words may name any file, such as an input.
   std::error_code ignored;
-  if (std::filesystem::is_regular_file(report, ignored)) std::filesystem::resize_file(report, 0, ignored);
+  if (!std::filesystem::is_regular_file(report, ignored)) return;
+  if (nlohmann::json::parse(std::ifstream(std::string(report)), nullptr, false).contains("state"))
+    std::filesystem::resize_file(report, 0, ignored);
 }
 
 }  // namespace prefixsort

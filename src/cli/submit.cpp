@@ -28,7 +28,17 @@ struct SubmitOptions {
   bool detach = false;
 };
 
-void check_report(const Path& report) {
+void check_report(const SubmitOptions& options) {
+  const Path report = options.report;
+  std::vector<Path> inputs = options.removed_keys;
+  inputs.insert(inputs.end(), options.files.begin(), options.files.end());
+  inputs.insert(inputs.end(), options.request.inputs.begin(), options.request.inputs.end());
+  inputs.emplace_back("/dev/stdin");
+  for (const Path& input : inputs) {
+    std::error_code ignored;
+    if (is_regular_file(input, ignored) && equivalent(input, report, ignored))
+      fail(Fault::kUsage, "--report: {} is also the job's input", report.string());
+  }
   const Path path =
       std::filesystem::exists(report) ? report : std::filesystem::absolute(report).parent_path();
   if (std::filesystem::is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
@@ -94,7 +104,7 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
 }
 
 void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
-  if (!options.report.empty()) check_report(options.report);
+  if (!options.report.empty()) check_report(options);
   pb::JobView view;
   pb::JobRecord& record = *view.mutable_record();
   *record.mutable_spec() = options.request.to_spec();

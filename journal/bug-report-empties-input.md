@@ -1,0 +1,11 @@
+# `--report` emptied a file that was no report
+
+A lead of a tester, a model. **It is fixed.**
+
+**How it showed.** `submit t F --report F` emptied F before it read it. Wrong usage emptied whatever `--report` named, such as a log behind `/dev/stdout`.
+
+**Cause.** The fix that keeps last night's verdict from passing for tonight's emptied the file before the words were parsed, whatever it held.
+
+**Fix.** Only a file that holds a report is emptied first. A report that is also a named input, a removal list or standard input is refused.
+
+**Test.** `test_a_report_that_is_named_by_mistake_destroys_no_input`, whose four forms failed before. **Cost.** The old report is parsed once.
