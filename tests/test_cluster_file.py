@@ -213,6 +213,8 @@ def test_a_folder_that_is_copied_over_another_leaves_none_of_its_tokens_valid(ma
     hosts.run("cluster", "rotate", "--finish")
     shutil.copytree(hosts.file.parent, hosts.file_of(3).parent, dirs_exist_ok=True)
     hosts.start(3)
+    # The leader may not have noticed the kill yet.
+    wait_until(lambda: hosts.log(3).count("n3 is serving") == 2, "n3 to start again")
     wait_until(lambda: hosts.status()["nodes"][3]["state"] == "up", "n3 to be up")
     assert not list(hosts.file_of(3).parent.glob("secrets/*.old"))
 
