@@ -186,6 +186,11 @@ void refuse_running_copy(const ClusterFile& cluster) {
     pid_files.insert(pid_files.end(), {supervisor_pid_file(cluster, member), etcd_pid_file(cluster, member)});
   for (size_t node = 0; node < cluster.nodes.size(); ++node)
     pid_files.push_back(node_pid_file(cluster, node));
+  for (const Path& file : pid_files)
+    if (const std::optional<Path> original = Process::find_original(file))
+      fail(Fault::kFailed,
+           "this cluster runs from another copy of the folder, {}: use that one, or stop it first",
+           original->parent_path().parent_path().string());
   if (std::ranges::any_of(load_all(pid_files), &Process::is_running)) return;
   for (size_t member = 0; member < cluster.etcd.size(); ++member) EtcdSetup(cluster, member).refuse_twin();
 }

@@ -1,4 +1,5 @@
-// A pid file is two lines: the pid, then the process's birth (the boot's id and its start in clock ticks).
+// A pid file has the pid, the process's birth (the boot's id and its start in clock ticks) and, since 0.7.0,
+// its own path, on a line each.
 #include "cluster/process.h"
 
 #include <fcntl.h>
@@ -127,10 +128,23 @@ std::optional<Process> Process::load(const Path& pid_file) {
 void Process::save(const Path& pid_file) const {
   forget(pid_file);
   const Path spare = spare_of(pid_file);
-  const std::string text = fmt::format("{}\n{}\n", pid_, birth_);
+  const std::string text = fmt::format("{}\n{}\n{}\n", pid_, birth_, absolute(pid_file).string());
   File::open_for_writing(spare).write_at(0, text);
   resize_file(spare, text.size());
   rename(spare, pid_file);
+}
+
+std::optional<Path> Process::find_original(const Path& pid_file) {
+  std::ifstream in(pid_file);
+  std::string line;
+  for (int lines = 0; lines < 3; ++lines)
+    if (!std::getline(in, line)) return std::nullopt;
+  const Path written = line;
+  const std::optional<Process> here = load(pid_file);
+  std::error_code error;
+  const bool is_elsewhere = !equivalent(written.parent_path(), pid_file.parent_path(), error) && !error;
+  return is_elsewhere && here && here->is_running() && load(written) == here ? std::optional(written)
+                                                                             : std::nullopt;
 }
 
 void Process::forget(const Path& pid_file) {

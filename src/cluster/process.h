@@ -22,9 +22,12 @@ class Process {
   // The process that the pid file names, running or not. Nothing if there is no such file.
   static std::optional<Process> load(const Path& pid_file);
   void save(const Path& pid_file) const;
+  // If the pid file is a copy, and names a process that runs, the file that it was copied from.
+  static std::optional<Path> find_original(const Path& pid_file);
   // Removes the pid file, but keeps its block for the next `save`, which may find the disk full.
   static void forget(const Path& pid_file);
 
+  bool operator==(const Process&) const = default;
   pid_t pid() const { return pid_; }
   // False from the moment that it is killed. A paused process still runs.
   bool is_running() const;
