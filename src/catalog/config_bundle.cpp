@@ -172,7 +172,8 @@ void ConfigFolder::read() {
   const bool is_new = record && record->cluster_file().empty() && cluster_.revision <= 1;
   is_as_created_ = is_new && includes(*record, text_);
   const bool is_ahead = record && is_ahead_of(cluster_, *record);
-  has_unrecorded_edit_ = is_ahead || (is_new && !is_as_created_);
+  before_unrecorded_edit_.reset();
+  if (is_ahead || (is_new && !is_as_created_)) before_unrecorded_edit_ = record->cluster_file();
   strays_ = has_record_ || is_new ? find_strays(cluster_, *record) : std::vector<Path>();
   bundle_.Clear();
   if (has_record_) return bundle_.Swap(&*record);
@@ -195,7 +196,7 @@ std::optional<Path> ConfigFolder::find_edited_secret() const {
 
 void ConfigFolder::install(const pb::ConfigBundle& bundle) {
   require_secrets(ClusterFile::parse(cluster_.path, bundle.cluster_file()), bundle);
-  if ((has_unrecorded_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
+  if ((before_unrecorded_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
   const Path pending = pending_file(cluster_);
   write_for_owner(pending, bundle.SerializeAsString());
   unpack(bundle);

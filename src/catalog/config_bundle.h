@@ -38,6 +38,10 @@ class ConfigFolder {
   const ClusterFile& cluster() const { return cluster_; }
   const std::string& text() const { return text_; }
   bool is_edited() const { return text_ != bundle_.cluster_file(); }
+  // The text that the cluster file was edited from, which is empty for that of `cluster init`.
+  std::optional<std::string> before_edit() const {
+    return is_edited() ? bundle_.cluster_file() : before_unrecorded_edit_;
+  }
   // A secret that is on disk, but not as it was installed.
   std::optional<Path> find_edited_secret() const;
 
@@ -63,8 +67,8 @@ class ConfigFolder {
   pb::ConfigBundle bundle_;
   bool has_record_ = false;
   bool is_as_created_ = false;
-  bool has_unrecorded_edit_ =
-      false;                  // of the file that `cluster init` wrote, or one that raised the revision
+  // For an edit of the file that `cluster init` wrote, or one that raised the revision.
+  std::optional<std::string> before_unrecorded_edit_;
   std::vector<Path> strays_;  // tokens that a copy of another folder over this one has left valid
 };
 

@@ -18,6 +18,7 @@
 #include "cluster/call_nodes.h"
 #include "cluster/etcd_member.h"
 #include "cluster/etcd_program.h"
+#include "cluster/layout.h"
 #include "cluster/replace.h"
 #include "http/http_server.h"
 
@@ -56,15 +57,33 @@ void secure_config(const ClusterFile& cluster) try {
   log("cluster_file_not_synced", "{}", error.what());
 }
 
+// An edit may have been copied here with no command to check it.
+void check_own_move(const ClusterFile& cluster, NodeId self) {
+  ClusterFile before;
+  try {
+    const std::optional<std::string> text = ConfigFolder(cluster.path).before_edit();
+    if (!text) return;
+    if (!text->empty()) before = ClusterFile::parse(cluster.path, *text);
+  } catch (const std::exception&) {
+    return;  // `fetch_newest` has logged it
+  }
+  check_moved_nodes(before, cluster, self);
+}
+
 // `cluster add` could give this host no etcd member, since it did not run yet. The keepers are spread over
-// the racks already, and are few enough to all try.
+// the racks already, and are few enough to all try. Each moves a member only to itself, since nobody would be
+// told that another host cannot run it.
 void take_member_from_fatal_rack(const ClusterFile& cluster, NodeId self) try {
   if (cluster.local || std::ranges::count(cluster.keepers, self) == 0 ||
       cluster.find_member(cluster.nodes[self].machine) || !find_member_to_spread(cluster))
     return;
-  if (const ConfigFolder folder(cluster.path); folder.is_edited()) return;  // only a command sends an edit
   etcd_minor_version();
-  spread_members(cluster.path);
+  {
+    ConfigFolder folder(cluster.path);
+    if (folder.is_edited()) return;                     // only a command sends an edit
+    folder.install(pb::ConfigBundle(folder.bundle()));  // the member starts only if the move can be stored
+  }
+  spread_members(cluster.path, self);
 } catch (const std::exception& error) {
   log("etcd_not_spread", "{}", error.what());
 }
@@ -135,6 +154,7 @@ const Command command([](CLI::App& program) {
     secure_config(cluster);
     if (ClusterFile newest = fetch_newest(cluster); newest != cluster)
       prepare_process(cluster = std::move(newest));
+    if (!cluster.local) check_own_move(cluster, id);
     const sigset_t signals = stop_signals();
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     DiskCall::set_own_folder(cluster.nodes[id].dir);

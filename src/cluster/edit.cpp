@@ -147,6 +147,7 @@ struct Proposal {
     next.revision = revision;
     const ClusterFile last = before();
     next.check_follows(last);
+    check_moved_nodes(last, cluster);
     if (std::ranges::mismatch(last.nodes, next.nodes, {}, &NodeConfig::rack, &NodeConfig::rack).in1 !=
         last.nodes.end())
       spread_keepers(next);

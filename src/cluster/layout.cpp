@@ -102,12 +102,25 @@ std::string unused_address(const ClusterFile& cluster, const std::string& host, 
   fail(Fault::kUsage, "{} has run out of ports: give a lower --port", host);
 }
 
+std::string unused_machine(const ClusterFile& cluster) {
+  for (size_t number = first_node_of_each_machine(cluster).size();; ++number)
+    if (std::string name = fmt::format("m{}", number);
+        std::ranges::count(cluster.nodes, name, &NodeConfig::machine) == 0)
+      return name;
+}
+
+std::vector<std::string> hosts_of(const ClusterFile& cluster) {
+  std::vector<std::string> hosts;
+  hosts.reserve(cluster.nodes.size());
+  for (const NodeConfig& node : cluster.nodes) hosts.push_back(HostPort::parse(node.address).host);
+  return hosts;
+}
+
 void add_node_on_host(ClusterFile& cluster, const Host& host, unsigned port, const Path& parent) {
   const auto neighbour = std::ranges::find_if(
       cluster.nodes, [&](const NodeConfig& node) { return HostPort::parse(node.address).host == host.name; });
   const bool is_new = neighbour == cluster.nodes.end();
-  const std::string machine =
-      is_new ? fmt::format("m{}", first_node_of_each_machine(cluster).size()) : neighbour->machine;
+  const std::string machine = is_new ? unused_machine(cluster) : neighbour->machine;
   const std::string rack = is_new ? host.rack : neighbour->rack;
   if (!host.rack.empty() && !rack.empty() && host.rack != rack)
     fail(Fault::kUsage, "{} is in rack {} and in rack {}: keep one", host.name, rack, host.rack);
@@ -236,13 +249,42 @@ void move_members_with_nodes(const ClusterFile& before, ClusterFile& cluster) {
   }
 }
 
+void check_moved_nodes(const ClusterFile& before, const ClusterFile& cluster, std::optional<NodeId> only) {
+  if (cluster.local) return;
+  const std::vector<std::string> old_hosts = hosts_of(before);
+  std::vector<std::string> hosts = hosts_of(cluster);
+  const auto machine = [&](NodeId node) -> const std::string& { return cluster.nodes[node].machine; };
+  std::vector<NodeId> moved;
+  for (NodeId node = 0; node < hosts.size(); ++node)
+    if (only.value_or(node) == node && (node >= old_hosts.size() || hosts[node] != old_hosts[node] ||
+                                        machine(node) != before.nodes[node].machine))
+      moved.push_back(node);
+  if (moved.empty()) return;
+  // Earlier releases allowed it, as for machines behind one address.
+  const auto was_so = [&](NodeId one, NodeId other) {
+    return std::max(one, other) < old_hosts.size() && old_hosts[one] == old_hosts[other] &&
+           before.nodes[one].machine != before.nodes[other].machine;
+  };
+  // Or each node of a new cluster would look up every other, at each start.
+  if (!old_hosts.empty()) hosts = unify_hosts(hosts);
+  for (const NodeId node : moved)
+    for (NodeId other = 0; other < hosts.size(); ++other)
+      if (hosts[node] == hosts[other] && machine(node) != machine(other) && !was_so(node, other))
+        fail(
+            Fault::kUsage,
+            "the edit of {0} puts {1} on the host of {2}, which could then hold both copies of a range: give "
+            "{1} the \"machine\" and \"rack\" of {2}. If {1} is a keeper or runs etcd, take the edit back, "
+            "and "
+            "first run `prefixsort cluster replace {1}`",
+            cluster.path.string(), cluster.nodes[node].name, cluster.nodes[other].name);
+}
+
 void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
               const std::optional<Path>& authority_key) {
   if (cluster.local)
     fail(Fault::kUsage, "this cluster is local: grow it with `prefixsort cluster up --nodes N`");
   const NodeConfig first = cluster.nodes[0];
-  std::vector<std::string> hosts;
-  for (const NodeConfig& node : cluster.nodes) hosts.push_back(HostPort::parse(node.address).host);
+  std::vector<std::string> hosts = hosts_of(cluster);
   hosts.push_back(host.name);
   // A machine that is in the file keeps the spelling that it has there.
   const std::vector<std::string> unified = unify_hosts(hosts);

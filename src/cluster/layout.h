@@ -49,5 +49,8 @@ void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
 EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node);
 // Where a node has been given another host since `before`, so is its etcd member.
 void move_members_with_nodes(const ClusterFile& before, ClusterFile& cluster);
+// Throws if an edit has put a node, or the `only` one, on another's host, but not on its machine.
+void check_moved_nodes(const ClusterFile& before, const ClusterFile& cluster,
+                       std::optional<NodeId> only = {});
 
 }  // namespace prefixsort

@@ -290,16 +290,36 @@ void start_moved_members(const ClusterFile& before, const ClusterFile& cluster) 
     if (cluster.etcd[member] != before.etcd[member]) start_local_member(cluster, member);
 }
 
-void spread_members(const Path& path) try {
+void spread_members(const Path& path, std::optional<NodeId> heir) try {
   while (true) {
     const ClusterFile before = ClusterFile::load(path);
     if (!find_member_to_spread(before)) return;
-    const auto move = find_member_to_spread(only_running(before, probe_status(before)));
-    if (!move || find_down_member(before, move->member)) return;
+    pb::StatusReply status = probe_status(before);
+    for (const NodeId node : all_nodes(before))
+      if (heir && node != *heir) status.mutable_nodes(static_cast<int>(node))->set_up(false);
+    const auto move = find_member_to_spread(only_running(before, status));
+    if (!move) return;
+    if (find_down_member(before, move->member)) {
+      if (!heir) return;
+      // Another node that has just started may be taking a member too.
+      const ClusterFile now = ClusterFile::load(path);
+      await_members(now, now, steady_ms() + kCatchUpMs);
+      if (now.etcd != before.etcd) continue;
+      if (find_down_member(before, move->member)) return;
+    }
     const Edited edited = edit_cluster(path, [&](ClusterFile& file, Secrets&) {
       if (file.etcd == before.etcd) file.etcd[move->member] = lay_out_member(file, move->heir);
     });
-    await_members(before, edited.cluster, steady_ms() + kCatchUpMs);
+    try {
+      await_members(before, edited.cluster, steady_ms() + kCatchUpMs);
+    } catch (const Error&) {
+      // No operator is there to mend it, and etcd would stay a member short.
+      if (heir && edited.cluster.node_of(edited.cluster.etcd[move->member]) == *heir)
+        edit_cluster(path, [&](ClusterFile& file, Secrets&) {
+          if (file.etcd == edited.cluster.etcd) file.etcd = before.etcd;
+        });
+      throw;
+    }
   }
 } catch (const Error& error) {
   if (error.fault() != Fault::kUnreachable) throw;

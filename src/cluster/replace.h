@@ -21,8 +21,8 @@ void spread_keepers(ClusterFile& cluster);
 // a rack is fatal without them.
 void top_up_keepers_with(ClusterFile& cluster, NodeId coming);
 // Moves etcd's members out of a rack whose loss would stop it, one at a time, as far as machines of other
-// racks run and the cluster can be changed.
-void spread_members(const Path& path);
+// racks run and the cluster can be changed. With an `heir`, to that node or not at all.
+void spread_members(const Path& path, std::optional<NodeId> heir = {});
 // On real hosts the nodes do this themselves.
 void start_moved_members(const ClusterFile& before, const ClusterFile& cluster);
 // Returns once the keeper and the etcd member that follow `old_node`'s have caught up, whether it was the
