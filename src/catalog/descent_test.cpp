@@ -1,5 +1,6 @@
 #include "catalog/descent.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace prefixsort {
@@ -114,6 +115,13 @@ TEST(Descent, AForkWithinOneTermShowsHoweverManyElectionsFollow) {
     EXPECT_EQ(taken(sound_keepers({other, live, live, live}), other), 1);
     EXPECT_EQ(taken(sound_keepers({other, live, live}), other), 1);
   }
+}
+
+TEST(KnownIssue, AForkWithinOneTermShowsWhileTheClocksAreBehind) {
+  const CatalogState monday = write_at(founded(), 1, 5);
+  const CatalogState live = write_at(monday, 1, 2);
+  KeeperAnswers answers = sound_keepers({write_at(monday, 2, 500), live, live, live});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(discount_other_histories(answers, live).has_discounted), "discounted");
 }
 
 TEST(Descent, WritesThatWereNeverConfirmedAreNoHistoryWhateverTheClocksSay) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "exchange/plan.h"
@@ -121,12 +122,12 @@ TEST_F(UpdatePlanTest, AMergeGetsNoPlanThatItCannotAfford) {
 }
 
 // A merge that leaves no prefixes has only the nodes' allowances.
-TEST(JoinedPlan, CanNameTenThousandSegmentsANode) {
+void expect_to_name(uint64_t segments_per_node) {
   constexpr uint64_t kNodes = 3;
   Base base;
   base.version.record.mutable_spec();
   base.version.record.set_id(uint64_t{1} << 47);
-  for (uint64_t range = 0; range < 10'000 * kNodes; ++range) {
+  for (uint64_t range = 0; range < segments_per_node * kNodes; ++range) {
     if (range > 0) base.version.splitters.add(fmt::format("{:05}", range), 0);
     pb::Manifest::Range& entry = *base.version.manifest.add_ranges();
     entry.set_parts(1);
@@ -144,6 +145,12 @@ TEST(JoinedPlan, CanNameTenThousandSegmentsANode) {
   EXPECT_LE(plan_cost_bytes(sources, cluster, plan, kNodes * plan.weights_size()) +
                 joined_names_bytes(base, plan, kNodes),
             bytes_for_ranges(sources, cluster, sizing));
+}
+
+TEST(JoinedPlan, CanNameTenThousandSegmentsANode) { expect_to_name(10'000); }
+
+TEST(KnownIssue, AJoinedPlanCanNameThirtyThousandSegmentsANode) {
+  EXPECT_NONFATAL_FAILURE(expect_to_name(30'000), "bytes_for_ranges");
 }
 
 TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {
