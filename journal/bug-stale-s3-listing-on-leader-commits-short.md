@@ -6,7 +6,7 @@ Found by a tester, a model.
 
 **Cause.** The second listing drops all that is newer than the newest object which the first lister saw, so every sort confirms a stale listing. Input in S3 had no [witnesses](bug-stale-leader-mount-fails-shared-job.md).
 
-**Fix.** Once the lister has answered, every other machine that is up lists too. The listing stands as soon as most agree. Otherwise the view of the majority wins, or without one that with the newest object,
+**Fix.** Once the lister has answered, every other machine that is up lists too. The listing stands as soon as most agree. Otherwise the view of the majority wins, or without one that of [a second vote](bug-stale-lister-of-busy-input.md),
 and one of its machines lists again. The same count now serves for files. There, a lister whose cache had just expired used to clear its own stale listing, by finding other files the second time.
 
 **Rejected.** To drop only objects that are dated after the job's start. S3 dates a multipart upload by its start, so arrivals would fail jobs. Two witnesses: two stale machines of five would then commit short.

@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "base/disk_call.h"
+#include "base/error.h"
 #include "format/fixed_record.h"
 #include "input/file_status.h"
 #include "s3/url.h"
@@ -65,6 +66,15 @@ uint64_t hash_by_path(const ListedFile& file) {
 uint64_t with_first_bytes(uint64_t hash, const Listing& files, const ListedFile& file) {
   constexpr uint64_t kFirstBytes = 4096;
   return checksum(files.open({file}).file.read_at(0, std::min(kFirstBytes, file.bytes)), hash);
+}
+
+// A file that has changed since it was listed fails the sort that reads it, and may be no part of the job.
+void unless_changed(const std::function<void()>& sample) {
+  try {
+    sample();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kBadInput) throw;
+  }
 }
 
 bool is_link(const ListedFile& file) {
@@ -130,7 +140,8 @@ void add_suspects(const Listing& files, FileSamples& samples) {
   for (const ListedFile& file : files.oldest_by_pattern()) {
     if (reach_of(file) == Reach::kUnknown) looked.emplace(file.path, file);
   }
-  for (const auto& [path, file] : looked) samples.looks.push_back(look_at(files, file));
+  for (const ListedFile& file : looked | std::views::values)
+    unless_changed([&] { samples.looks.push_back(look_at(files, file)); });
 }
 
 }  // namespace
@@ -170,8 +181,8 @@ FileSamples take_samples(const Listing& files) {
     if (device_of(file).reach == Reach::kUnknown) by_path.emplace(hash_by_path(file), file);
   }
   by_path.merge(by_inode);
-  for (const auto& [hash, file] : by_path)
-    samples.hashes[kAnyPlace].insert(with_first_bytes(hash, files, file));
+  for (const auto& one : by_path)
+    unless_changed([&] { samples.hashes[kAnyPlace].insert(with_first_bytes(one.first, files, one.second)); });
   add_suspects(files, samples);
   return samples;
 }

@@ -1,6 +1,7 @@
 #include "leader/listing_witnesses.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "input/path_list.h"
 #include "protocol/names.h"
@@ -36,14 +37,15 @@ void ListingWitnesses::ask(NodeId node) {
   for (const std::string& pattern : inputs_of(job_.record.spec()))
     request.mutable_list_input()->add_patterns(pattern);
   request.mutable_list_input()->set_as_witness(true);
+  if (cutoff_) *request.mutable_list_input()->mutable_must_find() = *cutoff_;
   job_.budget.charge(request.ByteSizeLong() + PlanBudget::kTaskBytes);
   answers_[node] = {};
-  job_.call(node, request, 0, [=, this](const Reply& reply) {
+  job_.call(node, request, 0, [=, this, is_second = cutoff_.has_value()](const Reply& reply) {
+    if (is_second != cutoff_.has_value()) return;
     answers_[node].is_in = true;
     if (reply.error) return;
     const auto listed = parse<pb::ListedInput>(reply.body);
-    if (listed.unmatched().empty())
-      answers_[node].view = View{listed.listing().fingerprint(), listed.listing().newest_object_ns()};
+    if (listed.unmatched().empty()) answers_[node].view = view_of(listed.listing());
   });
 }
 
@@ -57,34 +59,43 @@ ListingWitnesses::Verdict ListingWitnesses::judge(const pb::FileListing& listing
     ask_witnesses();
   }
   if (listing.node() != lister_) return Verdict::kStands;
-  if (answers_.contains(lister_)) {
-    if (is_awaited(lister_)) return Verdict::kOpen;
-    const std::optional<View>& again = answers_[lister_].view;
-    return again && again->fingerprint == listing.fingerprint() ? Verdict::kStale : Verdict::kStands;
-  }
-  std::vector<View> views = {{listing.fingerprint(), listing.newest_object_ns()}};
+  if (cutoff_ && is_awaited(lister_)) return Verdict::kOpen;
+  const View own = cutoff_ ? answers_[lister_].view.value_or(view_of(listing)) : view_of(listing);
+  std::vector<View> views = {own};
   size_t voters = 1;
   for (const auto& [node, answer] : answers_) {
+    if (node == lister_) continue;
     if (answer.view) views.push_back(*answer.view);
     if (answer.view || is_awaited(node)) ++voters;
   }
   std::map<uint64_t, size_t> votes;
   for (const View& view : views) ++votes[view.fingerprint];
-  const size_t own_votes = votes.extract(listing.fingerprint()).mapped();
-  if (2 * own_votes > voters) return Verdict::kStands;
-  if (votes.empty()) return Verdict::kOpen;
   likeliest_ = std::ranges::max_element(votes, {}, [](const auto& one) { return one.second; })->first;
-  if (2 * votes[likeliest_] > voters) return Verdict::kStale;
-  if (views.size() < voters) return Verdict::kOpen;
-  // Sound machines differ while input arrives, and stale ones do not, so only a majority counts.
-  if (const View newest = std::ranges::max(views, {}, &View::newest_object_ns);
-      newest.newest_object_ns > listing.newest_object_ns()) {
-    likeliest_ = newest.fingerprint;
-    return Verdict::kStale;
+  if (2 * votes[likeliest_] <= voters) {
+    if (views.size() < voters) return Verdict::kOpen;
+    const View fullest = std::ranges::max(
+        views, {}, [](const View& view) { return std::pair(view.newest_object_ns, view.files); });
+    if (!cutoff_) {
+      ask_for_older(listing.began_ns(), fullest.newest_object_ns);
+      return Verdict::kOpen;
+    }
+    // A sort may take what a listing lacks for late arrivals, but it never confirms what it cannot see.
+    likeliest_ = fullest.fingerprint;
   }
-  if (2 * own_votes == voters) return Verdict::kStands;
+  return likeliest_ == own.fingerprint ? Verdict::kStands : Verdict::kStale;
+}
+
+void ListingWitnesses::ask_for_older(uint64_t files_ns, uint64_t objects_ns) {
+  cutoff_.emplace().set_listed_ns(files_ns);
+  cutoff_->set_newest_object_ns(objects_ns);
+  for (const auto& [node, answer] : std::exchange(answers_, {})) {
+    if (answer.view) ask(node);
+  }
   ask(lister_);
-  return Verdict::kOpen;
+}
+
+ListingWitnesses::View ListingWitnesses::view_of(const pb::FileListing& listing) {
+  return {listing.fingerprint(), listing.newest_object_ns(), listing.files()};
 }
 
 int ListingWitnesses::doubt(NodeId node) const {

@@ -44,6 +44,19 @@ Listing recall(NodeContext& node, const Listing& files, const pb::ListInput& req
   return rest;
 }
 
+// Of `must_find`, a witness heeds only the times.
+pb::ListedInput witness(const FileLister& lister, const pb::ListInput& request) {
+  const pb::FileListing& times = request.must_find();
+  const Listing files =
+      request.has_must_find() ? lister.list({times.listed_ns(), times.newest_object_ns()}) : lister.list();
+  pb::ListedInput listed;
+  listed.set_unmatched(files.unmatched());
+  listed.mutable_listing()->set_fingerprint(files.fingerprint());
+  listed.mutable_listing()->set_newest_object_ns(files.newest_object_ns());
+  listed.mutable_listing()->set_files(files.files());
+  return listed;
+}
+
 // All the files that a job fixed as its input.
 Listing list_fixed(NodeContext& node, const HeldInput& held, const pb::SortSplits& command) {
   const bool local = command.input_kind() == pb::INPUT_LOCAL;
@@ -98,6 +111,7 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
     return {};
   }
   const FileLister lister = lister_of(node, request.patterns(), request.local());
+  if (request.as_witness()) return witness(lister, request);
   if (request.only_if_more() && lister.is_as_fixed(lister.list(), request.must_find())) return {};
   if (request.has_must_find()) {
     pb::SortSplits earlier;
@@ -106,15 +120,13 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
     *earlier.mutable_listing() = request.must_find();
     list_fixed(node, {}, earlier);
   }
-  const TimedListing timed =
-      request.as_witness() ? TimedListing{lister.list()} : settle_listing([&] { return lister.list(); });
+  const TimedListing timed = settle_listing([&] { return lister.list(); });
   const Listing& files = timed.files;
   pb::ListedInput listed;
   listed.set_unmatched(files.unmatched());
   pb::FileListing& listing = *listed.mutable_listing();
   listing.set_fingerprint(files.fingerprint());
   listing.set_newest_object_ns(files.newest_object_ns());
-  if (request.as_witness()) return listed;
   listing.set_node(node.self.node);
   listing.set_files(files.files());
   listing.set_changes(files.changes());
