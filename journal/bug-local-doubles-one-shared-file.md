@@ -16,6 +16,8 @@ Now each node names *suspects*: up to 128 links, and one file in each of 64 fold
 
 **Left.** Among thousands of links on both nodes, one common file can still be missed: the case `containers-double-one-of-many-links` is expected to fail. An exact test of two sets needs bytes in proportion to their size,
 and refusing every such job would refuse plain use in containers.
+No check can do it for all inputs: to tell whether two sets of n things meet takes a number of bits proportional to n, even with a small chance of error, while n files of one blank line have a D of 0 and so a fixed bound.
+A check after the sort, paid from D where that suffices, would cover most real input. It has not been built.
 
 **Tests.** The cases `local-doubles-one-shared-file`, `containers-double-one-linked-file`, `containers-double-one-sided-link` and `containers-double-common-folder`; `tests/test_read_once.py`.
 

@@ -39,12 +39,11 @@ ListedFile status_of(const Path& path) {
 // Whatever arrives gets a new time of change, and its folder a new time of modification.
 std::optional<Suspect> nearest_suspect(const Path& file, uint64_t since_ns) {
   const auto may_be_new = [&](uint64_t time_ns) { return time_ns + longest_step_ns(time_ns) > since_ns; };
-  ListedFile own = status_of(file);
   for (Path step = file; step.has_relative_path(); step = step.parent_path()) {
-    ListedFile folder = status_of(step.parent_path());
-    if (may_be_new(own.changed_ns) && may_be_new(folder.modified_ns))
+    const ListedFile own = status_of(step);
+    const Path folder = step.parent_path() / ".";  // and not a link to it
+    if (may_be_new(own.changed_ns) && may_be_new(status_of(folder).modified_ns))
       return Suspect{{step}, step == file, own.changed_ns};
-    own = std::move(folder);
   }
   return std::nullopt;
 }
