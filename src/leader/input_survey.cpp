@@ -34,6 +34,9 @@ InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
       // An earlier leader may have spent the allowance for digests.
       if (job.inherited && kind != pb::INPUT_DATASET && !record_.spec().merge()) {
         input_.set_files_unused("the leader changed before it had found them");
+      } else if (!record_.spec().merge() &&
+                 !std::ranges::includes(to_ids(record_.takedowns()), to_ids(base->takedowns()))) {
+        input_.set_files_unused("it lacks the keys of a takedown that came after this job");
       } else {
         input_.set_secret(base->secret());
         generation_ = base->generation() + 1;
