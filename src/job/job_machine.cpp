@@ -30,6 +30,7 @@ void JobMachine::advance() {
     weigh_hangs();
     watch_patience();
   }
+  replace_full_origin();
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
   if (scheduler_ && source_set()) scheduler_->set_sources(*source_set());
   job_.input_is_away = !source_set() && !sourcing_.can_replace();
@@ -128,7 +129,19 @@ void JobMachine::replace_slow_origin() {
   const NodeId origin = health.holdup();
   if (job_.picker.slow(origin) || job_.picker.slow_nodes().size() > nodes / 16) return;
   const std::optional<size_t> splits = sourcing_.splits_to_replace(origin);
-  if (!splits || !can_restart(*splits, true, origin)) return;
+  if (splits && can_restart(*splits, true, origin)) replace_origin(origin);
+}
+
+// An origin needs room to serve a slice that outgrows its memory. Each further try would waste sorting bytes,
+// so nothing is gained by waiting until the budget has more. If many disks are full, none is to blame.
+void JobMachine::replace_full_origin() {
+  const NodeId origin = scheduler_ && source_set() ? scheduler_->full_origin() : kNoNode;
+  if (origin == kNoNode || job_.picker.slow(origin) || job_.picker.slow_nodes().size() > job_.nodes() / 16)
+    return;
+  if (sourcing_.splits_to_replace(origin).value_or(0) > 0) replace_origin(origin);
+}
+
+void JobMachine::replace_origin(NodeId origin) {
   scheduler_->stop_waiting_for(origin);
   job_.picker.note_slow(origin);
   job_.disturbed = true;

@@ -52,6 +52,8 @@ class JobMachine {
   void weigh_absences();
   bool can_restart(size_t new_splits, bool replaceable, NodeId straggler = kNoNode);
   void replace_slow_origin();
+  void replace_full_origin();
+  void replace_origin(NodeId origin);
   void weigh_hangs();
   std::set<NodeId> find_hung_holdups();
   void watch_patience();

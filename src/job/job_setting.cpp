@@ -11,8 +11,9 @@ std::string JobSetting::describe_hangs(const std::set<NodeId>& hung) const {
   std::vector<std::string> texts;
   for (const NodeId node : hung | std::views::take(kMostNames)) {
     const NodeView& view = world.nodes.at(node);
-    texts.push_back(view.disk_hangs ? fmt::format("the disk of {} hangs", view.name)
-                                    : fmt::format("a disk or mount with input hangs on {}", view.name));
+    texts.push_back(view.disk_failed  ? fmt::format("the disk of {} has failed or is not mounted", view.name)
+                    : view.disk_hangs ? fmt::format("the disk of {} hangs", view.name)
+                                      : fmt::format("a disk or mount with input hangs on {}", view.name));
   }
   if (hung.size() > kMostNames) texts.push_back(fmt::format("so do {} more", hung.size() - kMostNames));
   return fmt::format("{}", fmt::join(texts, ", and "));

@@ -206,7 +206,7 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
     start(std::move(command), number, attempt);
     return true;
   }
-  if (mirror_first_ || !job_.world.keeps(state.node)) {
+  if (mirror_first_ || !job_.world.keeps(state.node) || ranges_[number].protects_by_copy) {
     // A delta waits until its base has a second holder, unless that one keeps failing.
     const bool is_delta = job_.files.attempts.at(attempt).metadata.has_parent();
     const NodeId target = is_delta && ranges_[number].failures < 10 ? base_partner(number, state.node)
@@ -462,6 +462,11 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
     if (work.protects && job_.world.up(outcome.culprit))
       range.recovery_due_ms = job_.now_ms() + (int64_t{500} << std::min(++range.failed_recoveries, 5U));
+    if (outcome.error->fault() == Fault::kDisk) {
+      range.protects_by_copy |=
+          work.protects && range.failed_recoveries >= 2;  // the first may be the target's
+      if (work.is_attempt && outcome.culprit != kNoNode) full_origin_ = outcome.culprit;
+    }
     if (work.is_attempt) {
       range.failed_on = outcome.culprit == kNoNode ? work.node : outcome.culprit;
       range.failed_on_disk = outcome.error->fault() == Fault::kDisk;

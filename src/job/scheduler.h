@@ -29,6 +29,8 @@ class Scheduler {
   bool extend(uint64_t attempt, uint64_t bytes);
   // Why no range can move just now, or nothing if some can.
   std::string obstacle() const;
+  // The last node whose disk has kept it from serving a slice, or kNoNode.
+  NodeId full_origin() const { return full_origin_; }
   void stop_attempts();
   // Those that were finished, but cannot be had back without the nodes that are down, and this one.
   Ids lost_ranges(NodeId doubted) const;
@@ -67,6 +69,8 @@ class Scheduler {
     unsigned failures = 0;
     NodeId failed_on = kNoNode;  // of its base's holders, the other then goes first
     bool failed_on_disk = false;
+    bool protects_by_copy =
+        false;  // a disk has refused its recovery file, and a copy needs no room at the owner
     unsigned races = 0;
     bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
     bool by_heads = false;  // see scheduler_updates.cpp
@@ -130,8 +134,9 @@ class Scheduler {
   std::vector<Held> held_;  // by node
   int64_t next_listing_ms_ = 0;
   uint64_t base_keys_ = 0;
-  unsigned stalls_ = 0;             // of updates, for want of bytes
-  bool base_is_away_ = false;       // a pending range has had to wait for a holder in this turn
+  unsigned stalls_ = 0;        // of updates, for want of bytes
+  bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
+  NodeId full_origin_ = kNoNode;
   NodeId unable_holder_ = kNoNode;  // or for a copy, since this one's disk has failed it
   int64_t began_ms_ = job_.now_ms();
   CopyChecks checks_{job_.world};

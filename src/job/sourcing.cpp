@@ -158,7 +158,11 @@ bool Sourcing::join_sources(const Ids& sources) {
 }
 
 void Sourcing::assign(std::vector<bool> covered) {
-  const auto hangs = [&](NodeId node) { return !job_.world.nodes[node].can_sort(); };
+  // No other node has its own files, so a disk that has failed is waited for too.
+  const auto hangs = [&](NodeId node) {
+    const NodeView& view = job_.world.nodes[node];
+    return !view.can_sort() || (splits_.local() && view.up && view.disk_failed);
+  };
   std::vector<bool> overdue(job_.nodes());
   for (const auto& [source, sort] : sorts_) {
     if (sort.overdue || hangs(origin_of(source))) {
@@ -362,10 +366,14 @@ void Sourcing::advance(bool wanted) {
   can_replace_ = true;
   for (uint64_t split = 0; split < splits_.count() && !splits_.shared(); ++split)
     can_replace_ &= newest.covered[split] || other_holder(split, kNoNode).has_value();
-  if (members_.empty() && newest.splits > 0) {
-    // A leader that has taken over must price the job by the sources that it has seen.
+  if (members_.empty() && (newest.splits > 0 || job_.plan)) {
+    // A leader that has taken over must price the job by the sources that it has seen, or else by the plan.
     SourceSet seen = line_up(newest.sources);
-    seen.front_coded_bytes = seen.front_coded_bytes / newest.splits * splits_.count();
+    if (newest.splits > 0)
+      seen.front_coded_bytes = seen.front_coded_bytes / newest.splits * splits_.count();
+    else if (job_.plan)
+      seen.front_coded_bytes =
+          job_.extends_base() ? job_.plan->changed_bytes() : job_.plan->front_coded_bytes();
     job_.budget.set_sources(seen, job_.shape(), {});
   }
   if (wanted && job_.awaited.empty()) {
