@@ -9,6 +9,6 @@ Found by a tester, a model.
 **Fix.** The job also applies the takedowns of the version whose files it reuses, as if the lift had come just after it was queued. The next `submit` brings the keys back.
 Failing the job would have thrown a sound upload away.
 
-**Cost.** A lifted takedown keeps its lists while an upload to its table is under way.
+**Cost.** A lifted takedown keeps its lists while an upload that was offered such a version is under way. At first any upload to the table [kept them all](bug-open-upload-keeps-lifted-takedowns.md).
 
 **Tests.** The cases `lift-during-upload-commits-half` and `lift-of-keys-during-upload`.

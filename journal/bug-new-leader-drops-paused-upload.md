@@ -9,6 +9,8 @@ Found by reading, as a gap of [the fix for cut clients](bug-client-cut-fails-upl
 **Fix.** The client also keeps a connection to each keeper, and a new leader asks them. If one still has it, and none has seen it close, the upload gets its patience.
 Giving every inherited upload its patience would have blocked a table for ten minutes whenever client and leader die together.
 
-**Cost.** Two new requests. An upload to a table dials the keepers first, and waits for two answers or half a second of silence. If every keeper restarts during the pause, the upload still yields after 7 s, as after a restart of the cluster.
+**Cost.** Two new requests. An upload dials the keepers first, and waits for two answers or half a second of silence.
+
+**Left.** If every keeper restarts during the pause, no connection is left to tell by, and the upload still yields after 7 s. The case `rolling-restart-drops-paused-upload` is expected to fail.
 
 **Tests.** The cases `new-leader-drops-paused-upload` and, for the other side, `killed-upload-and-leader`.

@@ -146,9 +146,7 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
       targets_(find_targets(client.cluster(), status_)),
       spec_(with_removals(spec, removals)),
       new_job_(new_job_id()),
-      showing_(options.runs_on_node || spec.table().empty()
-                   ? std::jthread()
-                   : show_loader(client, new_job_, spec.patience_ms())),
+      showing_(options.runs_on_node ? std::jthread() : show_loader(client, new_job_, spec.patience_ms())),
       job_(begin_load(client, new_job_, spec_, options.runs_on_node)),
       pin_(client, job_),
       placement_(place_on(client, targets_)) {

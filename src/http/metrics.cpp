@@ -102,7 +102,7 @@ double seconds(int64_t ms) { return static_cast<double>(ms) / 1e3; }
 // A table's jobs run in turn, so only one that is cancelled or never leaves its upload can end out of turn.
 // If `next` seems to have been submitted first, the clock was set back between the two.
 bool has_ended_later(const pb::JobRecord& next, const pb::JobRecord& earlier) {
-  if (next.has_spec() && next.state() != pb::JOB_CANCELLED) return true;
+  if (next.loading_for().empty() && next.state() != pb::JOB_CANCELLED) return true;
   return next.ended_unix_ms() >= earlier.ended_unix_ms() ||
          next.submitted_unix_ms() < earlier.submitted_unix_ms();
 }

@@ -42,6 +42,15 @@ std::vector<std::string> node_names(const World& world) {
   return names;
 }
 
+// Whether it is a kept version of the table, or part of any dataset.
+bool is_named(const Records& records, const std::string& table, uint64_t job) {
+  const pb::Table kept = records.table_or_empty(table);
+  return std::ranges::count(kept.versions(), job, &pb::Table::Version::job) > 0 ||
+         std::ranges::any_of(records.datasets(), [&](const auto& dataset) {
+           return std::ranges::count(records.loads_in(dataset.second), job) > 0;
+         });
+}
+
 void add_shortfall(NodeRegistry& registry, uint64_t load, const pb::Dataset& dataset,
                    pb::Shortfall& shortfall) {
   const World& world = registry.world();
@@ -217,8 +226,12 @@ void JobQueue::inquire_after(uint64_t load) {
   }
 }
 
-// Of a later upload, which may be its retry and need its room, or of a drain.
+// Of a later upload, which may be its retry and need its room, of a drain, or of freeing a base that has been
+// removed or replaced.
 bool JobQueue::is_in_the_way(uint64_t load) const {
+  const pb::JobRecord& record = context_.records.job(load);
+  if (record.offered_base() != 0 && !is_named(context_.records, record.loading_for(), record.offered_base()))
+    return true;
   const auto is_behind = [&](uint64_t other) { return job_ahead_of(context_.records.job(other)) == load; };
   const auto is_on_drained_node = [&](const auto& chunk) {
     return std::ranges::any_of(chunk.second, [&](NodeId node) { return context_.world.nodes[node].drained; });
@@ -238,10 +251,11 @@ bool JobQueue::is_abandoned(uint64_t load, int64_t now_ms) const {
   const bool has_lapsed = !tables_.pinned(load);
   if (has_lapsed && std::cmp_greater_equal(silent_ms, patience.ms())) return true;
   const bool has_hung_up = loader.contact.has_hung_up || loader.seen_hung_up;
-  if (has_lapsed && has_hung_up && (patience.yields() || is_in_the_way(load))) return true;
+  if (has_lapsed && has_hung_up && patience.yields()) return true;
   // A keeper that is cut off from the client would not see it go, so one that has seen that decides.
   const bool is_connected = !has_hung_up && (!loader.is_inherited || loader.seen_connected);
   const bool seems_dead = !is_connected && silent_ms >= kPinRenewalMs + kRedialMs;
+  if (seems_dead && has_lapsed && is_in_the_way(load)) return true;
   if (!seems_dead && !(has_lapsed && patience.yields())) return false;
   return std::ranges::any_of(open_, [&](const Open& open) {
     return !open.run && job_ahead_of(context_.records.job(open.job)) == load;
@@ -457,7 +471,6 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
-  record.clear_loading_for();
   record.clear_loader_patience();
   record.set_nodes(static_cast<uint32_t>(context_.registry.world().nodes.size()));
   try {
@@ -469,6 +482,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     if (upload) end_unstarted(record, pb::JOB_FAILED, error.what());
     throw;
   }
+  record.clear_loading_for();
   record.set_state(pb::JOB_QUEUED);
   if (const Ids takedowns = takedowns_to_apply(context_.records, spec.table(), request.base_job());
       !takedowns.empty())

@@ -72,11 +72,14 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
 }
 
 // A job must leave out the same keys on all nodes, so its takedowns keep theirs. An upload may yet need one
-// that is lifted meanwhile: see `takedowns_to_apply`.
+// of its base's that is lifted meanwhile: see `takedowns_to_apply`.
 bool is_applied(const Records& records, const pb::Takedown& takedown) {
   return std::ranges::any_of(records.jobs(), [&](const auto& entry) {
     const pb::JobRecord& job = entry.second;
-    if (job.state() == pb::JOB_LOADING) return job.loading_for() == takedown.table();
+    if (job.state() == pb::JOB_LOADING && job.loading_for() == takedown.table()) {
+      const auto files = records.get<pb::InputFiles>("files", job.offered_base());
+      return files && std::ranges::binary_search(to_ids(files->takedowns()), takedown.id());
+    }
     return job.state() <= pb::JOB_RUNNING && job.spec().table() == takedown.table() &&
            std::ranges::binary_search(to_ids(job.takedowns()), takedown.id());
   });
