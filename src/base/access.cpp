@@ -115,10 +115,8 @@ void copy_access(const Path& old, const File& draft) {
   // Only root may give a file away, but any member may keep its group.
   const bool keeps_owner = owner != kNoId && (::fchown(draft.descriptor(), owner, kNoId) == 0 ||
                                               (is_folder && of_draft.st_uid == owner));
-  // An owner's old file and new one get their group in one way, from the account or from the folder.
-  const bool keeps_group = group == kNoId
-                               ? keeps_owner && of_draft.st_gid == status.st_gid
-                               : ::fchown(draft.descriptor(), kNoId, group) == 0 || of_draft.st_gid == group;
+  const bool keeps_group =
+      group != kNoId && (::fchown(draft.descriptor(), kNoId, group) == 0 || of_draft.st_gid == group);
   mode_t mode = status.st_mode & (is_folder ? ALLPERMS : ACCESSPERMS);
   Acl acl = read_acl(old, kAccessAcl);
   // With an ACL the group's bits are its mask, and the kernel ignores one whose mask is empty.
