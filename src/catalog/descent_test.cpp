@@ -168,9 +168,12 @@ TEST(Descent, AGapPassesOverWritesOnlyIfItWasMadeOnTheseHosts) {
 
 TEST(Descent, OneMachinesGapDoesNotOutweighKeepersThatWouldHaveSeenIt) {
   const CatalogState live = elect(founded(), 2);
-  const KeeperAnswers answers = sound_keepers({elect(founded(), 1500), live, live, live});
-  EXPECT_EQ(taken(answers), 2);
-  EXPECT_EQ(taken(answers, live), 2);
+  KeeperAnswers answers = sound_keepers({elect(founded(), 1500), live, live, live});
+  for (const bool is_foreign : {false, true}) {
+    answers[0].set_has_foreign_gap(is_foreign);
+    EXPECT_EQ(taken(answers), 2);
+    EXPECT_EQ(taken(answers, live), 2);
+  }
 }
 
 TEST(Descent, TwoRestoresOfOneBackupThatDrawTheSameEpochAreToldApart) {
