@@ -12,3 +12,10 @@ A snapshot of a data disk looks sound, and counts as a copy by [its host's note]
 **Test.** The cases `restore-after-all-keepers-replaced` and `snapshots-after-all-keepers-replaced`.
 
 **Cost.** While a cluster that has served finds no catalogue, each election calls all nodes.
+
+## With one backup missing
+
+Also found by a tester, a model (4 of 4), and fixed. Nodes are stopped one by one for a backup, so its last record says that a write needs both of the last two. Without either's backup, the copies were no write quorum.
+Now a plain majority of the backup's keepers will do too. That only decides whom to ask: the election still needs a read quorum. The case is `restore-of-replaced-keepers-lacks-one`.
+
+Copies on half of the former keepers or fewer are still not used, since a former keeper whose old log is damaged looks the same. The manual allows for one missing backup.

@@ -194,10 +194,13 @@ KeeperAnswers find_restored_keepers(const KeeperGroup& keepers, const ClusterFil
     return !is_copy || !may_join(entry.second.founding(), founding);
   });
   if (copies.empty()) return {};
-  // A single one may only be damaged.
-  const auto restored = std::views::keys(copies);
+  // A single one may only be damaged. Any majority will do, whichever keepers were the last to be stopped.
+  const NodeSet restored(std::views::keys(copies).begin(), std::views::keys(copies).end());
   const keeper::Config config = parse_config(newest_of(copies).second.config());
-  return is_write_quorum(config, {restored.begin(), restored.end()}) ? copies : KeeperAnswers();
+  keeper::Config by_majority = config;
+  for (keeper::Rule& rule : *by_majority.mutable_rules()) rule.clear_required();
+  const bool are_enough = is_write_quorum(config, restored) || is_write_quorum(by_majority, restored);
+  return are_enough ? copies : KeeperAnswers();
 }
 
 // Disks that are not mounted look like those of a new cluster.
