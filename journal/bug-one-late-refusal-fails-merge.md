@@ -10,4 +10,4 @@ Found by a tester, a model. It came with [the fix for busy machines](bug-busy-ma
 
 **Cost.** None in format or protocol. Where the first refusal takes over 12 s, a hopeless wait ends that much later.
 
-**Tests.** The case `one-late-refusal-fails-merge`, and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.
+**Tests.** The cases `one-late-refusal-fails-merge` and `one-late-refusal-fails-drain` (a tester saw `cluster drain` fail in the same way, 2 of 2), and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.
