@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include <cstring>
 #include <ranges>
+
+#include "job/listed_keys.h"
 
 namespace prefixsort {
 
@@ -19,6 +22,23 @@ std::string JobSetting::describe_hangs(const std::set<NodeId>& hung) const {
   return fmt::format("{}", fmt::join(texts, ", and "));
 }
 
+std::string JobSetting::describe_absent_removals() const {
+  const auto is_up = [&](NodeId node) { return world.up(node); };
+  for (const pb::Chunk& chunk : chunks.chunks()) {
+    const std::vector<NodeId>& holders = files.holders(pb::KIND_CHUNK, chunk.id());
+    if (chunk.role() == pb::Chunk::INPUT || std::ranges::any_of(holders, is_up)) continue;
+    std::vector<std::string> names;
+    for (const NodeId node : holders) names.push_back(world.nodes.at(node).name);
+    if (!names.empty())
+      return fmt::format("some keys to remove are only on {}, which cannot be reached",
+                         fmt::join(names, ", "));
+    // A new leader has not heard what those hold.
+    if (std::ranges::any_of(world.nodes, [](const NodeView& node) { return !node.up && !node.drained; }))
+      return "some keys to remove are on no node that is up";
+  }
+  return "";
+}
+
 void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& failures) {
   if (!outcome.error || outcome.error->fault() == Fault::kCancelled) return;
   const Fault fault = outcome.error->fault();
@@ -26,6 +46,10 @@ void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& fai
   // A node that is down gets no work anyway, and its failures say nothing about the work.
   const bool culprit_down = outcome.culprit != kNoNode && !world.up(outcome.culprit);
   if (fault != Fault::kBadInput && (!world.up(node) || culprit_down)) return;
+  if (fault == Fault::kUnreachable && std::strstr(outcome.error->what(), kRemovalsUnfetched) != nullptr) {
+    lacks_removals = true;
+    if (awaits_removals()) return;
+  }
   picker.note_failure(node);
   picker.note_failure(outcome.culprit);
   if (fault == Fault::kUnreachable && outcome.culprit != kNoNode) picker.note_cut(node, outcome.culprit);

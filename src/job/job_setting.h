@@ -66,6 +66,9 @@ struct JobSetting {
   bool disturbed = inherited;       // a fault has had work done again, which no plan allows for
   bool lost_a_node = inherited;
   bool needs_all_keys = false;  // so sifted sources will not do
+  // Work has failed for want of the lists to remove. Until then it goes on, since the nodes may have them
+  // all.
+  bool lacks_removals = false;
 
   int64_t now_ms() const { return world.now_ms; }
   size_t nodes() const { return world.nodes.size(); }  // with those that were added since it began
@@ -95,6 +98,11 @@ struct JobSetting {
 
   // Says which storage of these nodes does not answer.
   std::string describe_hangs(const std::set<NodeId>& hung) const;
+
+  // Empty unless some keys to remove can only be on nodes that are down.
+  std::string describe_absent_removals() const;
+  // Whether no work should start until those are back.
+  bool awaits_removals() { return lacks_removals = lacks_removals && !describe_absent_removals().empty(); }
 
   void call_off(NodeId node, uint64_t source_or_attempt) {
     commands.emplace_back(node).request.mutable_cancel()->add_tasks(source_or_attempt);

@@ -11,6 +11,9 @@ namespace prefixsort {
 // range* instead: its chunks lie on the holders of the base's ranges, which drop the listed keys from the
 // base and from the additions alike. journal/removal-lists.md has the reasons.
 
+// How a node's error begins, whichever task passes it on.
+constexpr const char* kRemovalsUnfetched = "cannot fetch the keys to remove";
+
 // A shorter list is cheap for every node to fetch, and only then are its matches told apart.
 constexpr bool is_applied_by_range(uint64_t listed_keys, uint64_t table_keys) {
   return listed_keys > kMostHashedKeys && listed_keys < table_keys / 4;

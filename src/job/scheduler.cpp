@@ -118,7 +118,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   recover(source_set != nullptr);
   unpaid_ = base_is_away_ = false;
   unable_holder_ = kNoNode;
-  if (source_set == nullptr) return;
+  if (job_.awaits_removals() || source_set == nullptr) return;
   hand_out(*source_set);
   hand_out_updates(*source_set);
   if (!needs_source_set() && job_.now_ms() >= next_race_ms_) race(*source_set);
@@ -419,6 +419,7 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
 std::string Scheduler::obstacle() const {
   std::string reason(unpaid_ ? kUnpaid : "");
   if (base_is_away_) reason = "some keys of the table's current version are only on nodes that are down";
+  if (job_.lacks_removals) reason = job_.describe_absent_removals();
   if (unable_holder_ != kNoNode) {
     reason = fmt::format(
         "the disk of {} is full or failing, and its keys of the table's current version have no second copy "

@@ -357,6 +357,7 @@ void Sourcing::advance(bool wanted) {
   Cover best = newest.splits == splits_.count() ? newest : cover(false);
   splits_sorted_ = std::max(newest.splits, best.splits);
   if (best.splits == splits_.count()) {
+    job_.lacks_removals = false;  // other sorts had them
     if (unconfirmed())
       job_.blocked = describe_unconfirmed(job_);
     else if (!join_sources(best.sources))
@@ -376,7 +377,9 @@ void Sourcing::advance(bool wanted) {
           job_.extends_base() ? job_.plan->changed_bytes() : job_.plan->front_coded_bytes();
     job_.budget.set_sources(seen, job_.shape(), {});
   }
-  if (wanted && job_.awaited.empty()) {
+  if (wanted && job_.awaits_removals()) {
+    job_.blocked = job_.describe_absent_removals();
+  } else if (wanted && job_.awaited.empty()) {
     mark_overdue();
     assign(newest.covered);
   }

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "job/listed_keys.h"
 #include "protocol/calls.h"
 #include "sorter/runs.h"
 
@@ -66,7 +67,7 @@ File fetch_chunk(NodeContext& node, uint64_t job, const pb::RemovalChunks::Place
       ask(page->tag);
     }
   }
-  fail(Fault::kUnreachable, "cannot fetch the keys to remove: {}", trouble);
+  fail(Fault::kUnreachable, "{}: {}", kRemovalsUnfetched, trouble);
 }
 
 SourceRuns sort_chunks(NodeContext& node, uint64_t job, const pb::RemovalChunks& chunks, pb::Chunk::Role role,
