@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/size.h"
 #include "catalog/topology.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
@@ -173,6 +174,21 @@ bool has_leader(const ClusterFile& cluster) try {
   return false;
 }
 
+// With no leader the edit goes ahead, since it may be what gets the cluster one.
+void check_lowered_memory(const Proposal& own) try {
+  const ClusterFile last = own.before();
+  if (own.cluster.memory_bytes >= last.memory_bytes) return;
+  ClusterClient client(last);
+  const uint64_t least_bytes = fetch_status(client, {.patience_ms = kLeaderMs}).least_memory_bytes();
+  if (own.cluster.memory_bytes < least_bytes)
+    fail(Fault::kFailed,
+         "the cluster's tables and takedowns need a memory_bytes of at least {} ({}), so nothing was sent: "
+         "raise it in {}, or first lift takedowns or remove tables",
+         least_bytes, format_size(least_bytes), own.cluster.path.string());
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnreachable) throw;
+}
+
 // Steps 2 and 3. False if another command has got ahead, or if the answers are no longer enough.
 bool agree(const ClusterFile& cluster, const Answers& pulled, const pb::ConfigBundle& base,
            const pb::ConfigBundle& next) {
@@ -208,6 +224,7 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
        std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs)))) {
     const Answers pulled = pull(path);
     const Proposal proposal{ConfigFolder(path)};
+    check_lowered_memory(proposal);
     // An earlier try may have taken effect after all, and must then only be confirmed.
     const bool is_made =
         std::ranges::any_of(offered, [&](const std::string& text) { return includes(proposal.base, text); });
@@ -294,6 +311,8 @@ Edited push_config(const Path& path) {
 Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent) {
   if (const ClusterFile cluster = ClusterFile::load(path); cluster.local) {
     refuse_running_copy(cluster);
+    const Proposal own{ConfigFolder(path)};
+    check_lowered_memory(own);
     // All nodes share this folder, so its lock is enough.
     ConfigFolder folder(path);
     folder.install(Proposal(folder).make(folder.bundle().revision() + 1, change));

@@ -53,7 +53,7 @@ pb::HiddenKeys fetch_hidden(const pb::Hiding& hiding,
 }
 
 void check_hidden_bytes(uint64_t listed_bytes, uint64_t node_memory_bytes) {
-  const uint64_t most_bytes = std::min<uint64_t>(node_memory_bytes / 64, 32 << 20);
+  const uint64_t most_bytes = std::min<uint64_t>(node_memory_bytes / kMemoryPerHiddenByte, 32 << 20);
   if (listed_bytes <= most_bytes) return;
   fail(Fault::kBadInput,
        "the takedowns in force on a table may list {} on this cluster, with {} bytes more for each key, so "

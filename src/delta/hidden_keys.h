@@ -27,7 +27,9 @@ struct HiddenKeys {
 pb::HiddenKeys fetch_hidden(const pb::Hiding& hiding,
                             const std::function<pb::HiddenPage(const pb::Request&)>& ask);
 
-// Any reader and any node may have to hold all of a table's. Throws kBadInput if those are too many.
+// Any reader and any node may have to hold all of a table's.
+constexpr uint64_t kMemoryPerHiddenByte = 64;
+// Throws kBadInput if those are too many.
 void check_hidden_bytes(uint64_t listed_bytes, uint64_t node_memory_bytes);
 
 }  // namespace prefixsort

@@ -19,7 +19,9 @@ class MemoryBudget {
   MemoryBudget(const LeaderEnv& env, const Records& records, const World& world, const FileIndex& files)
       : env_(env), records_(records), world_(world), files_(files) {}
 
-  uint64_t limit_bytes() const { return env_.cluster->memory_bytes / 4; }
+  uint64_t limit_bytes() const { return env_.cluster->memory_bytes / kShares; }
+  // The memory of a node whose limit would just hold what is stored.
+  uint64_t least_memory_bytes() const { return kShares * stored_bytes(); }
   // For the full reports of jobs whose versions are gone.
   uint64_t reports_bytes() const { return limit_bytes() / 8; }
   // With what is set aside for running jobs.
@@ -44,6 +46,8 @@ class MemoryBudget {
   void release(uint64_t job) { reserved_bytes_.erase(job); }
 
  private:
+  static constexpr uint64_t kShares = 4;
+
   uint64_t stored_bytes() const;
 
   const LeaderEnv& env_;

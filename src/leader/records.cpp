@@ -128,6 +128,7 @@ void Records::index_takedown(pb::Takedown record) {
   Takedown& held = takedowns_[record.table()][record.id()];
   memory_bytes_ -= bytes_of(held);
   held.hidden = HiddenKeys(hidden_of(record));
+  held.listed_bytes = held.hidden.listed_bytes();
   record.clear_hidden();
   held.record = std::move(record);
   memory_bytes_ += bytes_of(held);

@@ -81,6 +81,7 @@ class Records {
   struct Takedown {
     pb::Takedown record;  // without `hidden`
     HiddenKeys hidden;
+    uint64_t listed_bytes = 0;  // of `hidden`
   };
   using Takedowns = std::map<uint64_t, Takedown>;  // by id
   const Takedowns& takedowns(const std::string& table) const;

@@ -124,6 +124,8 @@ pb::StatusReply view_status(LeaderContext& context) {
   pb::StatusReply status = context.registry.status();
   status.set_leader(context.host.self);
   status.set_threads(context.host.cluster->threads);
+  status.set_least_memory_bytes(
+      std::max(context.memory.least_memory_bytes(), least_memory_for_takedowns(context.records)));
   for (NodeId node = 0; node < context.world.nodes.size(); ++node) {
     if (!context.world.nodes[node].drained) continue;
     status.mutable_nodes(static_cast<int>(node))

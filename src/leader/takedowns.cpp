@@ -40,13 +40,19 @@ void step_towards(Records& records, const std::string& table, uint64_t request,
   }
 }
 
+uint64_t listed_bytes_in_force(const Records& records, const std::string& table) {
+  uint64_t bytes = 0;
+  for (const uint64_t id : takedowns_in_force(records, table))
+    bytes += records.takedowns(table).at(id).listed_bytes;
+  return bytes;
+}
+
 // Of `listed_bytes`, the leader holds `held_bytes` already.
 void check_fits(LeaderContext& context, const std::string& table, uint64_t listed_bytes,
                 uint64_t held_bytes) {
   context.memory.check((3 * listed_bytes) - held_bytes);
-  for (const uint64_t id : takedowns_in_force(context.records, table))
-    listed_bytes += context.records.takedowns(table).at(id).hidden.listed_bytes();
-  check_hidden_bytes(listed_bytes, context.host.cluster->memory_bytes);
+  check_hidden_bytes(listed_bytes + listed_bytes_in_force(context.records, table),
+                     context.host.cluster->memory_bytes);
 }
 
 // The room that pieces have taken on the disks comes back only when the logs are compacted.
@@ -142,7 +148,7 @@ void forget_lifted_lists(Records& records) {
   for (const auto& [table, takedowns] : records.takedowns_by_table()) {
     for (const auto& [id, held] : takedowns) {
       if (held.record.lifted_unix_ms() == 0) continue;
-      const bool has_lists = held.hidden.keys.size() > 0 || held.hidden.listed_bytes() > kMostKeptBytes;
+      const bool has_lists = held.hidden.keys.size() > 0 || held.listed_bytes > kMostKeptBytes;
       if (!has_lists || is_applied(records, held.record)) continue;
       try {
         write(records, without_lists(held));
@@ -165,6 +171,13 @@ void PieceSweeper::sweep(Records& records, int64_t now_ms) {
       records.write(drop_pieces(records, request), {});
   }
   progress_ = std::move(open);
+}
+
+uint64_t least_memory_for_takedowns(const Records& records) {
+  uint64_t most_bytes = 0;
+  for (const auto& [table, takedowns] : records.takedowns_by_table())
+    most_bytes = std::max(most_bytes, listed_bytes_in_force(records, table));
+  return kMemoryPerHiddenByte * most_bytes;
 }
 
 Ids takedowns_in_force(const Records& records, const std::string& table) {

@@ -26,6 +26,9 @@ class PieceSweeper {
   std::map<uint64_t, Progress> progress_;  // by request
 };
 
+// With which a node would have accepted those that are in force.
+uint64_t least_memory_for_takedowns(const Records& records);
+
 Ids takedowns_in_force(const Records& records, const std::string& table);
 // Those whose keys the job's version may still hold.
 Ids takedowns_since(const Records& records, const pb::JobRecord& job);
