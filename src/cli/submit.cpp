@@ -34,11 +34,15 @@ void check_report(const SubmitOptions& options) {
   inputs.insert(inputs.end(), options.files.begin(), options.files.end());
   inputs.insert(inputs.end(), options.request.inputs.begin(), options.request.inputs.end());
   inputs.emplace_back("/dev/stdin");
+  std::error_code ignored;
   for (const Path& input : inputs) {
-    std::error_code ignored;
     if (is_regular_file(input, ignored) && equivalent(input, report, ignored))
       fail(Fault::kUsage, "--report: {} is also the job's input", report.string());
   }
+  // A pattern may match it, or `--report in/*` may have taken the first input for its value.
+  if (is_regular_file(report) && file_size(report) > 0 && std::ifstream(report).peek() != '{' &&
+      !equivalent(report, "/dev/stdout", ignored) && !equivalent(report, "/dev/stderr", ignored))
+    fail(Fault::kUsage, "--report: {} holds something other than a report; remove it first", report.string());
   const Path path =
       std::filesystem::exists(report) ? report : std::filesystem::absolute(report).parent_path();
   if (std::filesystem::is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
