@@ -10,6 +10,8 @@ constexpr unsigned kTasksPerNode = 3;
 // A refusal can take long on a busy machine, so its copy's time counts. But one refusal says nothing of other
 // disks, so most of any wait for room must come after it.
 constexpr int64_t kMostFirstRefusalMs = 12'000;
+// A slower one is progress, since a wait could run out before the next.
+constexpr int64_t kMostLuckyCopyMs = 5'000;
 
 size_t count_sources(const JobFiles::Attempt& attempt) {
   const auto& stretches = attempt.metadata.source_set().stretches();
@@ -202,16 +204,9 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
   command.settled = [this, item, checks, queue, node = command.node, target = command.target,
                      began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
     --load_[queue];
-    const int64_t since_ms =
-        std::max({running_.extract(item).mapped(), succeeded_ms_, world_.now_ms - kMostFirstRefusalMs});
+    note_room(outcome, target, running_.extract(item).mapped());
     if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
       detoured_.insert(item);
-    if (!outcome.error) {
-      refusals_.reset();
-      succeeded_ms_ = world_.now_ms;
-    }
-    if (outcome.error && outcome.error->fault() == Fault::kDisk)
-      refusals_ = {refusals_ ? refusals_->first_ms : since_ms, world_.now_ms, outcome.error->what()};
     --incoming_[target];
     work_.erase(work);
     if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);
@@ -220,6 +215,22 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
     to_visit_.insert(queue);
     enqueue(item);
   };
+}
+
+void ReplicaRepairer::note_room(const Outcome& outcome, NodeId target, int64_t began_ms) {
+  const int64_t now_ms = world_.now_ms;
+  if (!outcome.error) {
+    // Copies that race for a disk's last room mostly fail together, and one gets it at some random time. That
+    // disk has room again only if it takes a second.
+    if (refusals_ && refusals_->targets.erase(target) > 0 && now_ms - began_ms < kMostLuckyCopyMs) return;
+    refusals_.reset();
+    succeeded_ms_ = now_ms;
+  } else if (outcome.error->fault() == Fault::kDisk) {
+    if (!refusals_) refusals_ = Refusals{std::max({began_ms, succeeded_ms_, now_ms - kMostFirstRefusalMs})};
+    refusals_->last_ms = now_ms;
+    refusals_->last = outcome.error->what();
+    refusals_->targets.insert(target);
+  }
 }
 
 pb::DiskRefusal ReplicaRepairer::refusal() const {

@@ -55,6 +55,7 @@ class ReplicaRepairer {
   std::vector<NodeCommand> start_work();
   bool are_checked(const pb::FileName& name, const std::vector<NodeId>& holders);
   void start(size_t item, Safety safety, NodeId queue, NodeCommand& command);
+  void note_room(const Outcome& outcome, NodeId target, int64_t began_ms);
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
   NodeId choose_partner(const pb::FileName& name, NodeId from);
@@ -82,6 +83,7 @@ class ReplicaRepairer {
     int64_t first_ms = 0;  // shortly before the first of them
     int64_t last_ms = 0;
     std::string last;
+    std::set<NodeId> targets;  // that have taken no copy since
   };
   std::optional<Refusals> refusals_;
   int64_t succeeded_ms_ = 0;

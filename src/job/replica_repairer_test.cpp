@@ -144,6 +144,15 @@ TEST_F(ReplicaRepairerTest, OneLateRefusalEndsNoWait) {
   EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
 }
 
+TEST_F(ReplicaRepairerTest, ACopyThatGetsADisksLastRoomRestartsNoWait) {
+  while (world_.now_ms < 60'000) refuse_after(0);
+  world_.now_ms += 10'000;
+  const std::vector<NodeCommand> copies = repairer_->advance(ReplicaRepairer::RepairLevel::kWhole);
+  ASSERT_EQ(copies.size(), 1);
+  copies[0].settled({});
+  EXPECT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
+}
+
 TEST_F(ReplicaRepairerTest, AWaitEndsHoweverLongEachRefusalTakes) {
   for (int64_t copy_ms = 100; world_.now_ms < 60'000;) copy_ms <<= 2 * refuse_after(copy_ms);
   EXPECT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
