@@ -39,30 +39,34 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
   for (Worker& worker : workers_) worker.running.clear();
 }
 
-bool NodeWork::admit_by(const pb::Request& test, bool one_may_do) {
+bool NodeWork::admit_by(const pb::Request& test, bool needs_majority) {
   test_ = test;
   std::set<std::string> machines;
   for (Worker& worker : workers_) {
     worker.admission = Admission::kUntested;
     machines.insert(worker.machine);
   }
-  const size_t wanted = std::min<size_t>(2, machines.size());
   const auto is_awaited = [](const Worker& worker) {
     return worker.up && worker.admission == Admission::kUntested;
   };
   Calls calls(client_.network(), [] {});
   std::set<std::string> passed;
+  std::set<std::string> voters;  // were up at some time in the test
+  const auto have_enough_passed = [&] {
+    return passed.size() >= std::min<size_t>(2, machines.size()) &&
+           (!needs_majority || 2 * passed.size() > voters.size());
+  };
   const int64_t start_ms = last_busy_ms_ = steady_ms();
-  while (passed.size() < wanted && std::ranges::any_of(workers_, is_awaited) &&
+  while (!have_enough_passed() && std::ranges::any_of(workers_, is_awaited) &&
          steady_ms() - start_ms < kPatienceMs / 2) {
     turn(calls, {}, {});
     for (const Worker& worker : workers_) {
       if (worker.admission == Admission::kPassed) passed.insert(worker.machine);
+      if (worker.up) voters.insert(worker.machine);
     }
   }
   for (Worker& worker : workers_) worker.running.clear();
-  const bool is_disputed = std::ranges::count(workers_, Admission::kMissing, &Worker::admission) > 0;
-  if (passed.size() >= (one_may_do && !is_disputed ? 1 : wanted)) {
+  if (have_enough_passed()) {
     lone_machines_.clear();
     return true;
   }
@@ -73,8 +77,8 @@ bool NodeWork::admit_by(const pb::Request& test, bool one_may_do) {
 }
 
 bool NodeWork::may_work(const Worker& worker) const {
-  return worker.up && worker.admission != Admission::kFailed && worker.admission != Admission::kMissing &&
-         !faulty_machines_.contains(worker.machine) && !lone_machines_.contains(worker.machine);
+  return worker.up && worker.admission != Admission::kFailed && !faulty_machines_.contains(worker.machine) &&
+         !lone_machines_.contains(worker.machine);
 }
 
 bool NodeWork::has_workers() const {
@@ -94,7 +98,6 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
   const std::optional<Error>& error = finished->reply.error;
   if (task == kTest && (!error || error->fault() != Fault::kUnreachable)) {
     worker.admission = error ? Admission::kFailed : Admission::kPassed;
-    if (error && error->fault() == Fault::kMissing) worker.admission = Admission::kMissing;
   } else if (error) {
     note_error(worker, *error);
     take_back(task, error->what());

@@ -25,13 +25,13 @@ class NodeWork {
   std::string run_one(const pb::Request& request);
   // True once nodes of two machines, or of the only one, have carried out `test`. From then on a node gets
   // tasks only after it has too. Otherwise the machines that have carried it out get no more tasks.
-  // If `one_may_do`, one machine is enough unless the test has failed elsewhere with kMissing.
-  bool admit_by(const pb::Request& test, bool one_may_do);
+  // With `needs_majority` they must also be most of the machines that are up.
+  bool admit_by(const pb::Request& test, bool needs_majority);
   // Whether some node is up that may yet get a task.
   bool has_workers() const;
 
  private:
-  enum class Admission : uint8_t { kUntested, kPassed, kFailed, kMissing };
+  enum class Admission : uint8_t { kUntested, kPassed, kFailed };
   struct Worker {
     std::string machine;
     bool up = false;

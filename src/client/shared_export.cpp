@@ -44,7 +44,8 @@ NodeId first_holder(const OpenTable& table, const Slices& slices) {
 
 // A node that lacks the mount writes to its own disk, and one with another endpoint to another store. Neither
 // can tell. So a draft counts only if a second machine finds a mark that was just put there, and only nodes
-// that find it take part. In S3 one machine will do, if no other can reach a store at all.
+// that find it take part. Every store is shared, so in S3 most machines must find it: one that
+// reaches no store just now may have the right endpoint.
 std::string begin_draft(NodeWork& work, pb::Request request) {
   constexpr int kMostOpeners = 8;
   pb::ExportStep& step = *request.mutable_export_step();
@@ -55,10 +56,16 @@ std::string begin_draft(NodeWork& work, pb::Request request) {
     std::string reply = work.run_one(request);
     step.mutable_find_mark();
     if (work.admit_by(request, is_s3)) return reply;
-    if (openers == kMostOpeners || !work.has_workers())
-      fail(Fault::kBadInput, "no two machines that are up see the same {}; {}", step.target(),
-           is_s3 ? "give all nodes the same AWS_ENDPOINT_URL"
-                 : "export to a folder that all nodes share, and check that it is mounted");
+    if (openers < kMostOpeners && work.has_workers()) continue;
+    if (is_s3)
+      fail(Fault::kBadInput,
+           "too few machines see the same {}; start the nodes that are down, check the server, and give all "
+           "nodes the same AWS_ENDPOINT_URL and credentials",
+           step.target());
+    fail(Fault::kBadInput,
+         "no two machines that are up see the same {}; export to a folder that all nodes share, and check "
+         "that it is mounted",
+         step.target());
   }
 }
 

@@ -109,7 +109,7 @@ class S3Draft final : public SharedDraft {
 
   InputFile open_note(const std::string& name) const override {
     const std::optional<S3Object> object = find_object(note(name));
-    if (!object) fail(Fault::kMissing, "{} has disappeared", note(name).text());
+    if (!object) fail(Fault::kFailed, "{} has disappeared", note(name).text());
     return InputFile(*object);
   }
 

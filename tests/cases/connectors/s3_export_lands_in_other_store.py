@@ -1,6 +1,6 @@
 """n0 was started with the endpoint of another store, which has a bucket of the same name. An export that
 succeeds must be whole in the store of the other three. In the control, all have the same endpoint.
-Variant `alone`: n0 has the right endpoint, and the others have none that answers."""
+Variant `cut_off`: three of five have the right endpoint, and the others have none that answers."""
 
 from s3_fixture import BUCKET, Minio, node_environment, reserve_port
 
@@ -10,16 +10,17 @@ from cases.rig.local import LocalCluster
 from cases.rig.s3 import start_s3
 
 
-def show(control, alone=False):
+def show(control, cut_off=False):
     minio, _ = start_s3()
     other = AT_END.enter_context(Minio("other"))
     nowhere = f"http://127.0.0.1:{AT_END.enter_context(reserve_port()).getsockname()[1]}"
-    env = node_environment(nowhere if alone else minio.endpoint)
-    c = LocalCluster(4, memory="256M", outputs=[f"s3://{BUCKET}/"], env=env)
-    c.env |= node_environment((minio if control or alone else other).endpoint)
-    c.restart_gently("n0")
+    env = node_environment(nowhere if cut_off else minio.endpoint)
+    c = LocalCluster(5 if cut_off else 4, memory="256M", outputs=[f"s3://{BUCKET}/"], env=env)
+    c.env |= node_environment((minio if control or cut_off else other).endpoint)
+    for name in ["n0", "n2", "n4"] if cut_off else ["n0"]:
+        c.restart_gently(name)
     astray = failed = 0
-    for number in range(2 if alone else 24):
+    for number in range(2 if cut_off else 24):
         c.must("submit", f"t{number}", stdin=(text := url_text(str(number), 1000)))
         target, parts = f"s3://{BUCKET}/e{number}", 8 if number % 6 == 1 else 1
         status, _, said = c.attempt("export", f"t{number}", target, "--parts", parts)
