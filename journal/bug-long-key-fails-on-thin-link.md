@@ -6,8 +6,8 @@ Found by a model that tried its fix for [lost readers](bug-lost-readers-hold-up-
 
 **Cause.** `CopyCall` gave a reply 30 s, and a page 60 s, however steadily its bytes came. A block is the least that a node can send. The hedge to the other copy also takes half of the link.
 
-**Fix.** A client's read does not time out while its connection is in the middle of a reply, its own or one ahead of it. Such a call counts as progress for the page. A reply that stops midway still closes the connection after 30 s.
+**Fix.** A client's read does not time out while its connection is in the middle of a long reply, its own or one ahead of it. The page does not fail while it has such a call. A reply that stops midway still closes the connection after 30 s.
 
 **Tests.** The cases `long-key-fails-on-thin-link` and `long-key-outlasts-a-minute`.
 
-**Cost.** A read whose only copy hangs can wait longer than 60 s, if other reads keep its connection to that node busy. The limit is then 30 minutes.
+**Cost.** None known. The first form of this fix [kept hung reads waiting](bug-hung-read-waits-on-busy-link.md).

@@ -40,7 +40,7 @@ CopyCall::CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId o
 }
 
 void CopyCall::start_waiting(int64_t hedge_ms) {
-  started_ms_ = last_progress_ms_ = last_readable_ms_ = steady_ms();
+  started_ms_ = last_rebuilding_ms_ = last_readable_ms_ = steady_ms();
   for (auto& [holder, since_ms] : asked_ms_) since_ms = started_ms_;
   next_try_ms_ = started_ms_ + (asked_ms_.empty() ? 0 : hedge_ms);
   overdue_ms_ = started_ms_ + std::max(hedge_ms, kLeastOverdueMs);
@@ -143,9 +143,7 @@ void CopyCall::look_for_copies() {
   const auto is_known = [&](NodeId holder) { return table_.client().knows(holder); };
   const bool has_moved = !view.holders().empty() && std::ranges::none_of(view.holders(), is_known);
   if (!view.unreadable() && !has_moved) last_readable_ms_ = now_ms;
-  const auto is_arriving = [&](const auto& asked) { return now_ms - asked.second > kArrivingAfterMs; };
-  if ((located && view.holders().empty()) || std::ranges::any_of(asked_ms_, is_arriving))
-    last_progress_ms_ = now_ms;
+  if (located && view.holders().empty()) last_rebuilding_ms_ = now_ms;
   if (now_ms - last_readable_ms_ > kUnreadableLimitMs) {
     if (has_moved) {
       fail(Fault::kUnreachable, "{} is on nodes that {} lacks; fetch the current cluster file",
@@ -156,7 +154,10 @@ void CopyCall::look_for_copies() {
          "cluster status` shows as down",
          table_.describe(range_));
   }
-  if (now_ms - last_progress_ms_ > kSilenceLimitMs || now_ms - started_ms_ > kRebuildLimitMs) {
+  const auto is_arriving = [&](const auto& asked) { return now_ms - asked.second > kArrivingAfterMs; };
+  const bool is_silent =
+      now_ms - last_rebuilding_ms_ > kSilenceLimitMs && std::ranges::none_of(asked_ms_, is_arriving);
+  if (is_silent || now_ms - started_ms_ > kRebuildLimitMs) {
     fail(Fault::kUnreachable, "cannot read {} ({}); see `prefixsort cluster status`", table_.describe(range_),
          trouble_);
   }

@@ -43,7 +43,7 @@ class CopyCall {
   int64_t started_ms_ = 0;
   int64_t next_try_ms_ = 0;
   int64_t overdue_ms_ = 0;
-  int64_t last_progress_ms_ = 0;  // of a rebuild, or a slow reply
+  int64_t last_rebuilding_ms_ = 0;
   int64_t last_readable_ms_ = 0;
   std::string trouble_ = "no copy answers";
 };

@@ -32,7 +32,9 @@ void DialedConnection::call(std::string request, CallOptions options, Network::C
 }
 
 // A client's link may be so thin that one long key outlasts any timeout, and asking again would only lengthen
-// the queue. So its read waits on while replies are arriving. One that stops midway closes the connection.
+// the queue. So its read waits on while long replies are arriving. One that stops midway closes the
+// connection. They leave in the order in which they are ready, so one to a much later call shows that this
+// call is not in the queue.
 void DialedConnection::start_timer(uint64_t number, const CallOptions& options) {
   auto& timer = calls_.at(number).timer;
   timer = std::make_unique<boost::asio::steady_timer>(*context().io,
@@ -40,7 +42,10 @@ void DialedConnection::start_timer(uint64_t number, const CallOptions& options) 
   timer->async_wait([self = self(), number, options](boost::system::error_code cancelled) {
     if (cancelled || !self->calls_.contains(number)) return;
     const bool is_read = self->context().options.self.node == kNoNode && options.lane == Lane::kMain;
-    if (is_read && self->is_inside_frame()) return self->start_timer(number, options);
+    const bool may_be_queued =
+        self->is_inside_frame() && steady_ms() - self->long_reply_.heard_ms < options.timeout_ms &&
+        self->long_reply_.asked_ms - self->calls_.at(number).made_ms < options.timeout_ms;
+    if (is_read && may_be_queued) return self->start_timer(number, options);
     self->give_up(number, fmt::format("no reply within {} ms", options.timeout_ms), Outage::kNone);
   });
 }
@@ -157,6 +162,7 @@ bool DialedConnection::is_silent(int64_t now_ms) {
 Charge DialedConnection::charge_of(const Frame& header) {
   const auto found = calls_.find(header.call);
   if (found == calls_.end()) fail(Fault::kCorrupt, "a reply belongs to no call");
+  if (header.body.size() > kRecordBytes) long_reply_ = {found->second.made_ms, steady_ms()};
   return found->second.charge;
 }
 

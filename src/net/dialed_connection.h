@@ -59,6 +59,10 @@ class DialedConnection final : public Connection {
   uint64_t next_number_ = kOpeningCall;
   size_t awaited_ = 0;  // calls that have neither ended nor timed out
   int64_t last_ended_ms_ = 0;
+  struct {
+    int64_t asked_ms = 0;
+    int64_t heard_ms = 0;
+  } long_reply_;  // the latest of more than one record, whole or not
   bool probing_often_ = false;
   int64_t dialed_ms_ = 0;
 };

@@ -3,9 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <random>
 
+#include "base/clock.h"
 #include "net/test_nodes.h"
+#include "net/test_proxy.h"
 
 namespace prefixsort {
 namespace {
@@ -63,6 +66,28 @@ TEST_P(NetworkTest, ManyCallsGetTheirOwnReplies) {
   }
   EXPECT_EQ(caller->statistics().connections, 1);
   EXPECT_EQ(server->statistics().messages_sent, sizes.size());
+}
+
+TEST_P(NetworkTest, AHungReadTimesOutWhileLaterOnesKeepItsLinkBusy) {
+  constexpr int64_t kTimeoutMs = 400;
+  TestProxy proxy(server->port());
+  proxy.replies.pause_ms = 5;
+  Network client(test_options(kNoNode, GetParam(), proxy.port()));
+  std::deque<std::future<Reply>> others;
+  const auto keep_busy = [&](int64_t ms) {
+    const int64_t end_ms = steady_ms() + ms;
+    for (int late_replies = 0; late_replies < 4; others.pop_front()) {
+      late_replies += steady_ms() > end_ms ? 1 : 0;
+      while (others.size() < 3) others.push_back(start_call(client, 1, std::string(1'000'000, 'x')));
+      ASSERT_FALSE(others.front().get().error);
+    }
+  };
+  keep_busy(0);
+  std::future<Reply> hung = start_call(client, 1, "hang", {.timeout_ms = kTimeoutMs});
+  keep_busy(2 * kTimeoutMs);
+  keep_busy(2 * kTimeoutMs);
+  ASSERT_EQ(hung.wait_for(std::chrono::seconds(0)), std::future_status::ready);
+  EXPECT_PRED2(mentions, error_of(std::move(hung)), "no reply within");
 }
 
 TEST_P(NetworkTest, EachEndLearnsWhoTheOtherIs) {

@@ -19,6 +19,7 @@ class TestProxy {
     std::atomic<uint64_t> bytes = 0;
     std::atomic<uint64_t> flip_at = UINT64_MAX;  // the byte to damage
     std::atomic<uint64_t> cut_at = UINT64_MAX;   // later bytes are counted but not passed on
+    std::atomic<int> pause_ms = 0;               // after each read, as on a thin link
     std::string record;                          // to be read after `join`
   };
 
@@ -56,6 +57,7 @@ class TestProxy {
       if (direction.cut_at > start)
         boost::asio::write(to, boost::asio::buffer(buffer, std::min(size, direction.cut_at - start)), error);
       if (direction.cut_at < start + size) shutdown(to.native_handle(), SHUT_WR);
+      std::this_thread::sleep_for(std::chrono::milliseconds(direction.pause_ms));
     }
     shutdown(to.native_handle(), SHUT_WR);
   }
