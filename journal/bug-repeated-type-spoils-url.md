@@ -6,8 +6,8 @@ Found by a tester, a model.
 
 **Cause.** `find_type` took the last word that looks like a type.
 
-**Fix.** It goes on to an earlier type if every word from there ends in a comma or semicolon.
+**Fix.** It goes on to an earlier type if every word from there ends in a comma or semicolon, and it has [a known top-level type](bug-url-with-slashed-word-is-cut.md).
 
 **Tests.** The case `repeated-type-spoils-url`, and `CdxColumns.SpacesMoveNoField`.
 
-**Cost.** A URL with a space, whose last word looks like `a/b,` or `a/b;`, loses that word to the type. Nothing in the line tells the two apart.
+**Cost.** A URL with a space, whose last word looks like `text/b,` or `image/b;`, loses that word to the type. Nothing in the line tells the two apart.

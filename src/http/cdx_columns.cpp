@@ -73,12 +73,25 @@ size_t find_last_type(std::span<const std::string_view> words) {
   return last;
 }
 
-// A header that was sent twice gives a list, as `text/html; charset=utf-8, text/html`.
+// Whether a word begins with one of IANA's top-level types, or with that of `other`.
+bool has_known_top_level(std::string_view word, std::string_view other) {
+  constexpr std::array<std::string_view, 10> kRegistered = {
+      "application", "audio", "font", "haptics", "image", "message", "model", "multipart", "text", "video"};
+  const std::string top = lower_case(word.substr(0, word.find('/')));
+  return std::ranges::count(kRegistered, top) > 0 || lower_case(other).starts_with(top + '/');
+}
+
+// A header that was sent twice gives a list, as `text/html; charset=utf-8, text/html`. A URL may end in
+// `1/2,` too, so the form alone is not enough.
 size_t find_type(std::span<const std::string_view> words) {
-  size_t first = find_last_type(words);
-  if (words.back() == "-" || words.back() == "unk") return first;
-  for (size_t at = first - 1; at > 0 && (words[at].ends_with(',') || words[at].ends_with(';')); --at) {
-    if (starts_with_type(words[at])) first = at;
+  const size_t last = find_last_type(words);
+  if (words.back() == "-" || words.back() == "unk" || words.back() == "warc/revisit") return last;
+  const auto is_continued = [&](size_t at) {
+    return words[at].ends_with(',') || words[at].ends_with(';') || words[at + 1].starts_with(';');
+  };
+  size_t first = last;
+  for (size_t at = last - 1; at > 0 && is_continued(at); --at) {
+    if (starts_with_type(words[at]) && has_known_top_level(words[at], words[last])) first = at;
   }
   return first;
 }
