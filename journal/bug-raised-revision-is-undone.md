@@ -6,12 +6,16 @@ Found by a tester, a model.
 
 **Cause.** A file whose revision is higher than its record loses the record, so its bundle has `confirmed` 0, and `outranks` compares `confirmed` first.
 
-**Fix.** Such a file keeps its record's `confirmed`, if the record is of the same cluster, so it ranks as a change on top of that. If the hosts have no record at all, a command takes their file when it has a higher revision and no ancestors.
+**Fix.** A command takes the keepers' file if the best that they have has a higher revision and no ancestors, so it no longer sends its own over that. Hosts rank bundles as before.
 
 **The same mistake elsewhere,** found by reading. A raised edit of a stale copy was overwritten by `sync`, with exit 0. It is now kept as `.rejected`.
 
-**Rejected.** Counting a file without a record as confirmed: one host with a stray revision would undo confirmed changes. Treating it as a plain edit of the record: secrets that 0.6.0 had changed would be put back.
+**Failed attempt.** At first a raised file also kept its record's `confirmed`. It then spread from any one host, and a tester showed [three new bugs](bug-raised-file-spreads-from-one-host.md). That part was undone.
+
+**Rejected.** Counting a file without a record as confirmed, which spreads in the same way. Treating it as a plain edit of the record: secrets that 0.6.0 had changed would be put back.
+
+**Still open.** A host that the edit did not reach undoes it on the others, even one that was down meanwhile. Nodes cannot tell that from a stray file on most hosts. The case `down-host-undoes-raised-edit` is expected to fail. By reading, a host that was down from the first upgrade to the second does the same to 0.6.0's changes.
 
 **Tests.** The cases `raised-revision-is-undone`, `raised-revision-without-record` and `raised-stale-edit-vanishes`, which all failed before.
 
-**Cost.** A raised file on one host spreads to the others, unchecked, as under 0.6.0.
+**Cost.** None.

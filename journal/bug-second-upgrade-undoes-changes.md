@@ -6,7 +6,7 @@ Found by a tester, a model.
 
 **Cause.** As for [a raised revision](bug-raised-revision-is-undone.md): 0.6.0 raises the revision without the record, so an older, confirmed copy outranks it.
 
-**Fix.** The same. The record also counts if 0.6.0 has begun a rotation since, which leaves the record's token in `token.old`; no test covers that.
+**Fix.** The same, and so is what is still open.
 
 **Test.** The case `second-upgrade-undoes-changes`, which failed before.
 

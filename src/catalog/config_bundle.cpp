@@ -68,11 +68,7 @@ bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
 
 // Whether the cluster file is a later one of the record's cluster, as release 0.6.0 or an editor leaves it.
 bool is_ahead_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
-  if (record.revision() >= cluster.revision || !is_intact(record)) return false;
-  const Path old = cluster.token_file().string() + kOldEnding;
-  const auto found = record.secrets().find(kTokenName);
-  return has_token_of(cluster, record) ||
-         (found != record.secrets().end() && exists(old) && read_file(old).starts_with(found->second));
+  return record.revision() < cluster.revision && is_intact(record) && has_token_of(cluster, record);
 }
 
 // The further tokens of a rotation that are on disk, although the record has none of that name.
@@ -145,10 +141,7 @@ ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster
   cluster_.path = cluster_path;
   read();
   if (const auto pending = read_message<pb::ConfigBundle>(pending_file(cluster_))) {
-    const auto record = read_message<pb::ConfigBundle>(record_file(cluster_));
-    const bool is_recorded = record && record->checksum() == pending->checksum();
-    if (is_intact(*pending) &&
-        (is_recorded || pending->revision() >= cluster_.revision || outranks(*pending, bundle_)))
+    if (is_intact(*pending) && (pending->revision() >= cluster_.revision || outranks(*pending, bundle_)))
       unpack(*pending);
     remove(pending_file(cluster_));
   }
@@ -174,15 +167,13 @@ void ConfigFolder::read() {
   const bool is_ahead = record && is_ahead_of(cluster_, *record);
   before_unrecorded_edit_.reset();
   if (is_ahead || (is_new && !is_as_created_)) before_unrecorded_edit_ = record->cluster_file();
-  strays_ = has_record_ || is_new ? find_strays(cluster_, *record) : std::vector<Path>();
+  strays_ = has_record_ || is_new || is_ahead ? find_strays(cluster_, *record) : std::vector<Path>();
   bundle_.Clear();
   if (has_record_) return bundle_.Swap(&*record);
   Secrets secrets;
   for (const Path& path : shared_secrets(cluster_))
     if (exists(path)) secrets[path.filename()] = read_file(path);
   fill(bundle_, cluster_.revision, text_, secrets);
-  // Or any copy that still has the recorded bundle would outrank this one.
-  if (is_ahead) bundle_.set_confirmed(record->confirmed());
 }
 
 std::optional<Path> ConfigFolder::find_edited_secret() const {

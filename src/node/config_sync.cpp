@@ -16,7 +16,7 @@ pb::Request offer_of(pb::ConfigBundle bundle) {
 
 // Changes that no keeper has agreed to count only if they were made on top of what this host has.
 bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own) {
-  const bool is_from_stale_copy = bundle.confirmed() == own.confirmed() && own.ancestors().empty() &&
+  const bool is_from_stale_copy = bundle.confirmed() == 0 && own.ancestors().empty() &&
                                   !bundle.ancestors().empty() && !includes(bundle, own.cluster_file()) &&
                                   bundle.revision() < own.revision() + bundle.ancestors_size();
   return outranks(bundle, own) && !is_from_stale_copy;
