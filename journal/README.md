@@ -119,7 +119,10 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Waits for a job whose clients had gone made a node refuse reads](bug-abandoned-waits-refuse-lookups.md)
 - [Another catalogue overwrites the real one](bug-another-catalogue-overwrites-the-real-one.md)
 - [A new file fails a `--local` job on common files](bug-arrival-fails-local-job-on-common-files.md)
+- [A new file fails a `--local` job whose folders are links to one](bug-arrival-fails-local-job-on-linked-folders.md)
+- [On whole-second times, a file that arrives just after a listing fails the job](bug-arrival-in-listings-second-fails-job.md)
 - [Folders that arrive among busy ones fail a running job](bug-arrivals-among-busy-folders-fail-job.md)
+- [Arrivals fail a job whose folder is named through a link](bug-arrivals-behind-link-fail-job.md)
 - [A folder that is renamed into place fails a running job](bug-arriving-folder-fails-a-job.md)
 - [A folder that is renamed into place and then marked fails a running job](bug-arriving-folder-with-marker-fails-job.md)
 - [A delta that is put back over its rewritten file counts as a copy](bug-backup-over-flattened-file.md)
@@ -157,24 +160,30 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Bytes that are damaged on their way from or to S3 become keys](bug-damaged-s3-bytes-become-keys.md)
 - [One damaged S3 listing commits a table without an object](bug-damaged-s3-listing-commits-short.md)
 - [Files on a dead or unmounted disk count as copies for ever](bug-dead-disk-counts-as-a-copy.md)
+- [A dead disk failed a `--local` job without waiting](bug-dead-disk-fails-local-job-at-once.md)
+- [A dead leader with the only source cost a job all of its patience](bug-dead-leader-costs-small-merge-all-patience.md)
 - [One dead node cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md)
+- [A lost node failed a merge with a long removal list](bug-dead-node-fails-merge-with-removals.md)
 - [One long-dead machine slowed every election](bug-dead-node-slows-every-election.md)
 - [A deposed leader went on serving old versions and taken-down keys](bug-deposed-leader-serves-stale-reads.md)
 - [Whether disks had room was judged by each range's past refusals](bug-disks-called-full-by-past-refusals.md)
 - [`dns:` records of Java indexers, and some hosts, were not found](bug-dns-and-unicode-hosts-not-found.md)
 - [A down node hides a full disk](bug-down-node-hides-full-disk.md)
+- [`cluster down` on a copy stopped the original](bug-down-on-hot-copy-stops-original.md)
 - [`drain` and `replace` advised each other for a dead etcd member](bug-drain-and-replace-advise-each-other.md)
 - [A drain failed over an etcd member that had been given up](bug-drain-blames-given-up-member.md)
 - [A drain counted a node's files, in place of asking whether all data was safe](bug-drain-counted-files.md)
 - [A drain succeeded although the other disks were filled](bug-drain-succeeds-on-full-disks.md)
 - [Each read held two copies of a takedown](bug-each-read-copies-the-takedown.md)
 - [A client's unedited copy undid an edit that was made before the first start](bug-early-copy-undoes-first-edit.md)
+- [An edit put both copies on one host](bug-edit-puts-both-copies-on-one-host.md)
 - [The certificate did not name a host whose address was edited](bug-edited-address-lacks-certificate.md)
 - [An empty guard was left out](bug-empty-guard-is-dropped.md)
 - [Wrong usage left the last report in place](bug-empty-option-keeps-old-report.md)
 - [An empty value took the next option](bug-empty-value-takes-next-option.md)
 - [After `rotate --finish`, etcd still accepted the old certificate](bug-etcd-keeps-old-certificate.md)
 - [etcd stays down after a restore](bug-etcd-stays-down-after-a-restore.md)
+- [An export cannot resume on a node with another account number](bug-export-cannot-resume-under-other-uid.md)
 - [An export ignored its folder's default ACL](bug-export-ignores-folders-default-acl.md)
 - [After a crash of the S3 server an export can never be finished](bug-export-is-stuck-after-server-crash.md)
 - [A half-published S3 export cannot be finished under another leader](bug-export-is-stuck-under-another-leader.md)
@@ -187,6 +196,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A job that is refused after its upload frees its request id](bug-failed-upload-job-frees-its-request-id.md)
 - [`rollback` and `DELETE` ignored their body](bug-fields-in-body-are-ignored.md)
 - [A stored file is trusted by its name](bug-file-is-trusted-by-its-name.md)
+- [A file that is moved between two nodes' folders is lost](bug-file-moved-between-nodes-is-lost.md)
 - [A file that is moved during a listing is lost](bug-file-moved-during-listing-is-lost.md)
 - [A file that was missing at a node's start is not taken back](bug-file-put-back-is-not-used.md)
 - [A reader's filter ran for good, or took ten times `--memory`](bug-filter-never-ends.md)
@@ -197,6 +207,8 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Full disks stop etcd, and with it `rm` and reads](bug-full-disks-stop-etcd.md)
 - [A full disk kept a node from starting](bug-full-disks-stop-restart.md)
 - [A full leader with long keys passes `--memory`](bug-full-leader-passes-memory.md)
+- [An origin with a full disk failed a job on shared input](bug-full-origin-fails-merge.md)
+- [An owner whose disk had just filled failed a first night](bug-full-owner-fails-first-night.md)
 - [Disks that were given up, and one snapshot, undo a commit](bug-given-up-disks-outvote-a-commit.md)
 - [A host that was given up came back and undid `cluster recover`](bug-given-up-host-undoes-recover.md)
 - [A cluster that had grown stopped with the loss of one rack](bug-grown-cluster-stops-with-one-rack.md)
@@ -210,6 +222,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [One hung disk of three held a job](bug-hung-disk-of-three-holds-job.md)
 - [Work on a node whose disk or mount hung had no time limit](bug-hung-disk-stalls-work.md)
 - [After the disk of etcd's leader hung, no new leader kept office for up to 21 s](bug-hung-etcd-disk-delays-hand-over.md)
+- [A hung read waits on while others keep its link busy](bug-hung-read-waits-on-busy-link.md)
 - [Sorts that hang on one mount fail all other jobs](bug-hung-sorts-fail-other-jobs.md)
 - [An identical retry was refused](bug-identical-retry-refused.md)
 - [`If-Match` overwrote a table that had another ETag](bug-if-match-passes-to-another-table.md)
@@ -218,23 +231,28 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [The list of jobs could outgrow its message](bug-job-list-outgrows-its-message.md)
 - [Lists of jobs over HTTP were in no budget](bug-job-lists-take-memory.md)
 - [URLs that are not ASCII reached cdx_toolkit garbled](bug-json-garbles-urls.md)
+- [A killed client's upload held up `rm` and a drain](bug-killed-upload-holds-room.md)
 - [Over slow links, a large takedown deposed the leader](bug-large-takedown-deposes-leader.md)
 - [A last copy on a full or read-only disk was never copied off it](bug-last-copy-stayed-on-a-full-disk.md)
 - [If DNS was late at boot, nodes exited with 2 and stayed down](bug-late-dns-stops-nodes.md)
 - [A node that joined a job late, and crashed, is not named](bug-late-node-crash-not-named.md)
 - [A late node reads common files again if they have changed](bug-late-node-doubles-changed-file.md)
+- [A late node reads common files again if their reader has lost its mount](bug-late-node-doubles-files-of-unmounted-node.md)
 - [A late node reads common files again if all have been replaced](bug-late-node-doubles-replaced-files.md)
 - [One machine's later snapshot undoes a rollback of all](bug-later-machine-snapshot-undoes-rollback.md)
 - [A later night commits on files that it never read](bug-later-night-commits-unread-damage.md)
+- [One machine's later snapshot, with a gap in it, undid a rollback of all](bug-later-snapshot-with-gap-undoes-rollback.md)
 - [After a change of leader, a file that two nodes share is read twice](bug-leader-change-doubles-common-file.md)
 - [A change of leader fails a `--local` job on common files](bug-leader-change-fails-local-job-on-common-files.md)
 - [Losing the leader soon after a cut had healed stopped three machines](bug-leader-lost-after-healed-cut.md)
 - [Losing the leader soon after a follower was cut off wholly stopped three machines](bug-leader-lost-after-isolation.md)
 - [Nodes went on asking a lost leader for the plan](bug-leader-lost-as-plan-spreads.md)
+- [A restart of the leader let a CRLF removal list pass](bug-leader-restart-accepts-crlf-list.md)
 - [A lift during an upload applies to half the input](bug-lift-during-upload-commits-half.md)
 - [A `lift` in mid-job spoilt the report](bug-lift-spoils-report.md)
 - [After a `lift`, every night lacked the keys](bug-lifted-keys-never-return.md)
 - [Lifted takedowns filled the leader's memory](bug-lifted-takedowns-fill-leader.md)
+- [A node emptied the folder behind a linked `scratch`](bug-linked-scratch-is-emptied.md)
 - [Lists of chunks could pass the byte bound](bug-lists-of-chunks-can-pass-the-bound.md)
 - [A live node behind a restarted proxy was called crashed](bug-live-node-called-crashed.md)
 - [`load --local` took its nodes from the client's stale file](bug-load-takes-nodes-from-stale-file.md)
@@ -257,6 +275,8 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A lost cache fails a night](bug-lost-cache-fails-a-night.md)
 - [Readers that lose their link hold up look-ups](bug-lost-readers-hold-reply-room.md)
 - [Readers that lose their link hold up another reader of long keys](bug-lost-readers-hold-up-cat.md)
+- [A lowered `memory_bytes` was too little for what the cluster had stored](bug-lowered-memory-is-passed.md)
+- [One lucky copy restarted a wait for room](bug-lucky-copy-restarts-wait-for-room.md)
 - [A backup from many elections after a rollback undid confirmed writes](bug-many-elections-hide-abandoned-history.md)
 - [Many records slow an election](bug-many-records-slow-election.md)
 - [Writes through a mapping commit as a blend](bug-mapped-writes-commit-as-a-blend.md)
@@ -271,6 +291,9 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Files that 0.4.0 set aside are never taken back](bug-nameless-files-are-never-taken-back.md)
 - [A revisit a few lines after its original stayed unresolved](bug-near-revisit-is-not-resolved.md)
 - [A new catalogue takes the old founding](bug-new-catalogue-takes-the-old-founding.md)
+- [A growing file fails a `--local` job that waits for a node](bug-new-file-fails-waiting-local-job.md)
+- [A new leader gave up a paused client's upload after 7 s](bug-new-leader-drops-paused-upload.md)
+- [No leader on a disk without hard links](bug-no-hard-links-no-leader.md)
 - [A node that could not dial out held a `--local` night beyond its patience](bug-node-that-cannot-dial-out-holds-night.md)
 - [A node with very many files stays down in silence](bug-node-with-many-files-stays-down.md)
 - [Two `cluster add`s from a stale copy undid a change](bug-offline-adds-undo-change.md)
@@ -281,13 +304,17 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A request id that release 0.4.0 had stored took other input](bug-old-request-id-takes-other-input.md)
 - [One file under two paths, or on two nodes, is read twice](bug-one-file-is-read-twice.md)
 - [One full disk failed a merge into a spread table](bug-one-full-disk-fails-merge.md)
+- [One late refusal by one disk ended the waits for a mirror](bug-one-late-refusal-fails-merge.md)
 - [One odd line fails a whole filtered CDX query](bug-one-odd-line-fails-filter.md)
 - [After a restore, an open read lent its takedown to new ones](bug-open-read-lends-lost-takedown.md)
+- [An open upload kept all lifted takedowns of its table](bug-open-upload-keeps-lifted-takedowns.md)
 - [Numbers with a leading zero were octal](bug-padded-numbers-are-octal.md)
 - [cdx_toolkit ended early, with no error](bug-paging-ends-silently.md)
 - [A pause of two other nodes fails the drain of a healthy one](bug-pause-of-others-fails-drain.md)
 - [A paused holder of a `--remove` list stalled the job](bug-paused-holder-stalls-removal-list.md)
+- [A job failed while the holders of its `--remove` list were paused](bug-paused-holders-fail-removals.md)
 - [A paused publisher spoils a later export](bug-paused-publisher-spoils-a-later-export.md)
+- [A paused upload lost the version that it built on](bug-paused-upload-loses-its-base.md)
 - [`per_node` had no input after a late change of leader](bug-per-node-input-zero-after-leader-change.md)
 - [Two files with one inode number are taken for one](bug-pooled-disks-lose-a-file.md)
 - [A power cut emptied a cluster's folder that had just been copied](bug-power-cut-empties-copied-folder.md)
@@ -299,6 +326,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A queued job read a node that had been retired](bug-queued-job-reads-retired-node.md)
 - [A queued `merge` committed across a `rollback` or `rm`](bug-queued-merge-survives-rollback.md)
 - [An edit of the racks made a dead node a keeper](bug-rack-edit-makes-dead-node-keeper.md)
+- [A raised cluster file spread from one host](bug-raised-file-spreads-from-one-host.md)
 - [An edit with a raised revision is undone](bug-raised-revision-is-undone.md)
 - [`secrets/installed` could be open to others](bug-readable-record-holds-the-token.md)
 - [300 readers take a node of 64 MiB to over 200](bug-readers-pass-memory.md)
@@ -308,6 +336,9 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`cluster recover` cannot rescue a minority of the keepers](bug-recover-cannot-rescue-a-minority.md)
 - [`recover` lost a commit beside a restored keeper](bug-recover-hides-a-restored-keeper.md)
 - [Cluster commands exited 0 when every node refused them](bug-refused-commands-exit-0.md)
+- [A refused takedown filled the keepers' disks](bug-refused-takedown-fills-disks.md)
+- [A refused upload hid a later commit from the metrics](bug-refused-upload-hides-later-commit.md)
+- [A cut that resets connections fails an upload](bug-rejecting-cut-fails-upload.md)
 - [A second `load` commits on damaged chunks that it never read](bug-reload-commits-unread-damage.md)
 - [Loading a dataset again waits for a crawling disk](bug-reload-waits-for-crawling-disk.md)
 - [A merge with removals beside another table's night stopped the cluster](bug-removal-list-deadlocks-serving.md)
@@ -315,12 +346,14 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A new address for a host with an etcd member stopped that member](bug-renumbered-hosts-stop-etcd.md)
 - [`repeated_bytes` missed ranges after all nodes restarted](bug-repeated-bytes-miss-restarts.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](bug-repeated-drain-exits-0.md)
+- [A repeated type spoils a CDX line's URL](bug-repeated-type-spoils-url.md)
 - [`cluster replace` made a dead node a keeper](bug-replace-picks-dead-sibling.md)
 - [`sort -o` opened a file with an ACL to its group](bug-replaced-file-opens-to-its-group.md)
 - [Replacing a takedown lets a slow reader print its keys](bug-replaced-takedown-leaks-keys.md)
 - [A report counted bytes that were stuck behind a cut](bug-report-counts-bytes-stuck-at-cut.md)
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](bug-report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](bug-report-counts-unsent-bytes.md)
+- [`--report` emptied a file that was no report](bug-report-empties-input.md)
 - [A leader that died after the verdict left a report without counts](bug-report-lacks-the-last-count.md)
 - [A report missed the last bytes of a lost race](bug-report-misses-a-lost-race.md)
 - [A report misses the answers to checks of copies](bug-report-misses-the-answers-to-checks.md)
@@ -348,6 +381,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A default `rollback` brought back a version that had been undone](bug-rollback-picks-undone-version.md)
 - [Cluster commands that ran as root left secrets which the node could not read](bug-root-leaves-unreadable-secrets.md)
 - [Root's logs stopped an election](bug-root-logs-stop-election.md)
+- [On a disk that root has overfilled, a restarted etcd member cannot write](bug-root-logs-stop-restarted-etcd.md)
 - [Root's logs made the keepers' reserve useless](bug-root-logs-void-reserve.md)
 - [One wrong bit in one etcd member deletes a table](bug-rot-in-etcd-deletes-a-table.md)
 - [A repeated rotation locks out a node](bug-rotate-again-locks-out-node.md)
@@ -358,15 +392,19 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [S3 bytes that are damaged behind the end of TLS become keys](bug-s3-damage-behind-tls-commits.md)
 - [A damaged continuation token commits a table short](bug-s3-damaged-token-commits-short.md)
 - [An ETag that is no MD5 fails a job](bug-s3-etag-that-is-no-md5-fails-job.md)
+- [An export to S3 lands in another store](bug-s3-export-lands-in-other-store.md)
 - [A bit that a disk changed went into an export to S3](bug-s3-export-spool-is-unchecked.md)
 - [A cache's bad copy of an S3 object commits as keys](bug-s3-lasting-damage-commits.md)
+- [A cache's bad range commits if the object seems to have no checksum](bug-s3-md5-like-uuid-is-unchecked.md)
 - [An S3 object that is moved during a listing is lost](bug-s3-object-moved-during-listing-is-lost.md)
+- [One flipped bit from S3 fails a job](bug-s3-one-flipped-bit-fails-job.md)
 - [An S3 object that does not match its MD5 commits](bug-s3-wrong-md5-is-accepted.md)
 - [A CDX scan outlived its client](bug-scan-outlives-its-client.md)
 - [A second upgrade undoes changes to the cluster](bug-second-upgrade-undoes-changes.md)
 - [A delta's second copy counted without being read from its disk](bug-sent-delta-not-read-back.md)
 - [The draft of a shared export was open to all](bug-shared-export-draft-is-open-to-all.md)
 - [Nodes exported ZipNum with short blocks](bug-shared-zipnum-has-short-blocks.md)
+- [A short step of the clock hid a failed job](bug-short-clock-step-hides-failed-job.md)
 - [A second removal list hides one with CR line ends](bug-short-cr-list-beside-another-accepted.md)
 - [A brief mapped write commits as a blend](bug-short-mapping-commits-blend.md)
 - [A short pause of two nodes failed a `load` that was wholly stored](bug-short-pause-fails-stored-load.md)
@@ -376,11 +414,13 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A small table or part waited for slow downloads](bug-small-part-waits-for-transfers.md)
 - [A snapshot with its memory undid a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
 - [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
+- [`sort -o` by a container's `nobody` takes the group's rights](bug-sort-as-nobody-drops-group.md)
 - [`sort -h` printed the help as its output](bug-sort-h-prints-help.md)
 - [`sort` holds a zstd window for each input](bug-sort-holds-many-zstd-windows.md)
 - [`sort -o` in a container gave a file to `nogroup`](bug-sort-in-container-with-foreign-group.md)
 - [`sort` of very long keys needs a little more scratch than its input](bug-sort-long-keys-pass-scratch.md)
 - [`sort` of many files passes its memory](bug-sort-many-files-pass-memory.md)
+- [`sort -m` spoils an input that it prints to](bug-sort-merge-prints-over-input.md)
 - [`sort -m` on many zstd files needs more scratch than their text](bug-sort-merge-scratch-doubles.md)
 - [`sort -o` fails in a user namespace on a file with an ACL](bug-sort-refuses-acl-in-container.md)
 - [`{ read header; sort; } < FILE` was refused](bug-sort-refuses-input-after-header.md)
@@ -389,19 +429,27 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`sort -o` undid a `chmod`](bug-sort-undoes-chmod.md)
 - [A sound removal list with a CR inside a key is refused](bug-sound-removal-list-refused.md)
 - [A space in a WARC's name moved a CDX line's fields](bug-space-in-warc-name-shifts-columns.md)
+- [A stale mount on the leader fails a list of files that lies in S3](bug-stale-leader-fails-list-in-s3.md)
 - [A leader with an old cluster file left an added host out of `--local` nights](bug-stale-leader-leaves-out-node.md)
 - [A stale mount on the leader's machine fails every shared job](bug-stale-leader-mount-fails-shared-job.md)
+- [While files arrive, one stale mount fails a job or commits it short](bug-stale-lister-of-busy-input.md)
+- [A stale majority confirms stale input](bug-stale-majority-commits-short.md)
 - [A job outlasted its patience if a node did not know its leader](bug-stale-node-cannot-reach-added-leader.md)
+- [A node that could not store the cluster file failed its HTTP requests](bug-stale-node-fails-http.md)
 - [`--report` kept last night's verdict](bug-stale-report-after-failed-submit.md)
 - [A stale S3 listing on the leader commits short](bug-stale-s3-listing-on-leader-commits-short.md)
+- [A keeper's start moved an etcd member to a host without etcd](bug-start-moves-member-to-host-without-etcd.md)
 - [A very slow HTTPS upload is closed](bug-steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](bug-steady-slow-transfer-is-closed.md)
+- [A job reused files that lacked the keys of a later takedown](bug-takedown-behind-upload-lifts-half.md)
 - [Reads of several tables with long takedowns do not end](bug-takedown-lists-thrash-leader.md)
 - [After a restore, a new takedown passed for one that was lost](bug-takedown-numbers-return-after-restore.md)
 - [On full disks, one takedown leaves no leader](bug-takedown-on-full-disks-stops-the-cluster.md)
 - [A long takedown kept the leader from answering](bug-takedown-starves-the-leader.md)
 - [One truncated file stops its node from freeing space](bug-truncated-file-pins-the-disk.md)
+- [Two restores of one backup drew the same epoch](bug-two-restores-draw-one-epoch.md)
 - [Two machines with the same stale view confirm each other](bug-two-stale-machines-confirm-each-other.md)
+- [Two stale witnesses overrule a sound listing](bug-two-stale-witnesses-fail-shared-job.md)
 - [Two nodes without the mount fail every export](bug-two-unmounted-nodes-fail-export.md)
 - [A CDX type with two parameters spoils the URL](bug-type-with-two-parameters-spoils-url.md)
 - [A node that could not be dialled cost a job 49 s](bug-undiallable-node-costs-a-job.md)
@@ -416,6 +464,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A night that was open during an upgrade had a wrong report](bug-upgrade-spoils-open-nights-report.md)
 - [An upload never used a node that was down when it began](bug-upload-ignores-returned-node.md)
 - [An accepted upload could have one copy, and was never repaired](bug-uploads-were-never-repaired.md)
+- [A URL that ends in a word like `1/2,` is cut](bug-url-with-slashed-word-is-cut.md)
 - [Jobs that waited for a node all run at once](bug-waiting-jobs-all-run.md)
 - [A job that waited through a restore committed without its removals](bug-waiting-submit-loses-its-removals.md)
 - [`?` leaves out names that are not ASCII](bug-wildcards-match-bytes.md)
