@@ -39,22 +39,22 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
   for (Worker& worker : workers_) worker.running.clear();
 }
 
-bool NodeWork::admit_by(const pb::Request& test, bool needs_majority) {
+NodeWork::Vote NodeWork::admit_by(const pb::Request& test, bool needs_majority) {
   test_ = test;
   std::set<std::string> machines;
   for (Worker& worker : workers_) {
     worker.admission = Admission::kUntested;
     machines.insert(worker.machine);
   }
-  const auto is_awaited = [](const Worker& worker) {
-    return worker.up && worker.admission == Admission::kUntested;
-  };
   Calls calls(client_.network(), [] {});
   std::set<std::string> passed;
   std::set<std::string> voters;  // were up at some time in the test
   const auto have_enough_passed = [&] {
     return passed.size() >= std::min<size_t>(2, machines.size()) &&
            (!needs_majority || 2 * passed.size() > voters.size());
+  };
+  const auto is_awaited = [&](const Worker& worker) {
+    return worker.up && worker.admission == Admission::kUntested && !(worker.hangs && passed.size() > 1);
   };
   const int64_t start_ms = last_busy_ms_ = steady_ms();
   while (!have_enough_passed() && std::ranges::any_of(workers_, is_awaited) &&
@@ -68,12 +68,21 @@ bool NodeWork::admit_by(const pb::Request& test, bool needs_majority) {
   for (Worker& worker : workers_) worker.running.clear();
   if (have_enough_passed()) {
     lone_machines_.clear();
-    return true;
+    return {true, passed.size()};
   }
   test_.reset();
   for (Worker& worker : workers_) worker.admission = Admission::kPassed;
-  lone_machines_.merge(passed);
-  return false;
+  lone_machines_.insert(passed.begin(), passed.end());
+  return {false, passed.size()};
+}
+
+void NodeWork::start_over() {
+  for (Worker& worker : workers_) worker.running.clear();
+  unfinished_.clear();
+  waiting_.clear();
+  faulty_machines_.clear();
+  lone_machines_.clear();
+  their_error_.reset();
 }
 
 bool NodeWork::may_work(const Worker& worker) const {
@@ -83,6 +92,14 @@ bool NodeWork::may_work(const Worker& worker) const {
 
 bool NodeWork::has_workers() const {
   return std::ranges::any_of(workers_, [&](const Worker& worker) { return may_work(worker); });
+}
+
+size_t NodeWork::count_ready_machines() const {
+  std::set<std::string> machines;
+  for (const Worker& worker : workers_) {
+    if (may_work(worker) && !worker.hangs) machines.insert(worker.machine);
+  }
+  return machines.size();
 }
 
 void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take) {

@@ -23,12 +23,20 @@ class NodeWork {
   // Each task comes with the node that is best placed for it, or kNoNode. `take` gets one reply for each.
   void run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take);
   std::string run_one(const pb::Request& request);
-  // True once nodes of two machines, or of the only one, have carried out `test`. From then on a node gets
-  // tasks only after it has too. Otherwise the machines that have carried it out get no more tasks.
-  // With `needs_majority` they must also be most of the machines that are up.
-  bool admit_by(const pb::Request& test, bool needs_majority);
+  struct Vote {
+    bool is_won = false;
+    size_t machines = 0;  // that have carried out the test
+  };
+  // Won once nodes of two machines, or of the only one, have carried out `test`. With `needs_majority` they
+  // must also be most of the machines that are up. From then on a node gets tasks only after it has too.
+  // Otherwise the machines that have carried it out get no more tasks.
+  Vote admit_by(const pb::Request& test, bool needs_majority);
+  // Forgets all tasks, errors and lost votes.
+  void start_over();
   // Whether some node is up that may yet get a task.
   bool has_workers() const;
+  // How many machines have such a node that does not hang.
+  size_t count_ready_machines() const;
 
  private:
   enum class Admission : uint8_t { kUntested, kPassed, kFailed };
@@ -60,7 +68,7 @@ class NodeWork {
   std::set<std::string> faulty_machines_;
   std::optional<Error> their_error_;
   std::optional<pb::Request> test_;
-  std::set<std::string> lone_machines_;  // passed a test that no other did
+  std::set<std::string> lone_machines_;  // passed a test that too few did
   std::set<uint64_t> unfinished_;
   std::set<uint64_t> waiting_;
   std::map<uint64_t, Failures> failures_;

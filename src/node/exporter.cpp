@@ -88,7 +88,7 @@ void publish(const SharedDraft& draft, const pb::ExportStep& step) {
 
 }  // namespace
 
-pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>& check) {
+pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>& check) try {
   check();
   uint64_t text_bytes = step.publish().totals().bytes();
   for (const pb::RangeView& range : step.part().table().ranges()) text_bytes += range.totals().bytes();
@@ -100,6 +100,8 @@ pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>&
   if (step.has_part()) write(*client(), *draft, step, check);
   if (step.has_publish()) publish(*draft, step);
   return {};
+} catch (const std::filesystem::filesystem_error& error) {
+  fail(Fault::kDisk, "{}", error.what());  // this machine's own trouble, such as a barred mount point
 }
 
 std::shared_ptr<ClusterClient> Exporter::client() {
