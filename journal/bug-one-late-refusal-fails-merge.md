@@ -6,8 +6,9 @@ Found by a tester, a model. It came with [the fix for busy machines](bug-busy-ma
 
 **Cause.** The stretch of refusals began when the first refused copy did, so that copy alone could cover a waiter's patience.
 
-**Fix.** At most 12 s before the first refusal count. For the rest of the wait, at least 18 s, every further copy must be refused too.
+**Fix.** At most 12 s of a refused copy's time count, so a wait ends only after three refusals or more, unless the disks rest between them.
+At first only the first refusal was capped, and a tester showed the same with a second: the case `early-and-late-refusal-fail-merge`.
 
-**Cost.** None in format or protocol. Where the first refusal takes over 12 s, a hopeless wait ends that much later.
+**Cost.** None in format or protocol. Where refusals take over 12 s, a hopeless wait ends that much later.
 
 **Tests.** The cases `one-late-refusal-fails-merge` and `one-late-refusal-fails-drain` (a tester saw `cluster drain` fail in the same way, 2 of 2), and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.

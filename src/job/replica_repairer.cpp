@@ -8,8 +8,8 @@ namespace {
 
 constexpr unsigned kTasksPerNode = 3;
 // A refusal can take long on a busy machine, so its copy's time counts. But one refusal says nothing of other
-// disks, so most of any wait for room must come after it.
-constexpr int64_t kMostFirstRefusalMs = 12'000;
+// disks, so it counts for only a part of any wait for room.
+constexpr int64_t kMostRefusalMs = 12'000;
 // A slower one is progress, since a wait could run out before the next.
 constexpr int64_t kMostLuckyCopyMs = 5'000;
 
@@ -226,7 +226,9 @@ void ReplicaRepairer::note_room(const Outcome& outcome, NodeId target, int64_t b
     refusals_.reset();
     succeeded_ms_ = now_ms;
   } else if (outcome.error->fault() == Fault::kDisk) {
-    if (!refusals_) refusals_ = Refusals{std::max({began_ms, succeeded_ms_, now_ms - kMostFirstRefusalMs})};
+    const int64_t since_ms = std::max(began_ms, refusals_ ? refusals_->last_ms : succeeded_ms_);
+    if (!refusals_) refusals_ = Refusals{since_ms};
+    refusals_->first_ms += std::max<int64_t>(0, now_ms - since_ms - kMostRefusalMs);
     refusals_->last_ms = now_ms;
     refusals_->last = outcome.error->what();
     refusals_->targets.insert(target);
