@@ -10,6 +10,9 @@
 namespace prefixsort {
 namespace {
 
+// How long the first vote waits for the others, once most machines have answered and disagree.
+constexpr int64_t kGraceMs = 3000;
+
 bool names_objects(const std::string& pattern) {
   return is_s3_url(pattern.substr(pattern.starts_with(kPathListMark) ? 1 : 0));
 }
@@ -72,7 +75,10 @@ ListingWitnesses::Verdict ListingWitnesses::judge(const pb::FileListing& listing
   for (const View& view : views) ++votes[view.fingerprint];
   likeliest_ = std::ranges::max_element(votes, {}, [](const auto& one) { return one.second; })->first;
   if (2 * votes[likeliest_] <= voters) {
-    if (views.size() < voters) return Verdict::kOpen;
+    if (2 * views.size() > voters && !most_answered_ms_) most_answered_ms_ = job_.world.now_ms;
+    const bool is_overdue =
+        !cutoff_ && most_answered_ms_ && job_.world.now_ms >= *most_answered_ms_ + kGraceMs;
+    if (views.size() < voters && !is_overdue) return Verdict::kOpen;
     const View fullest = std::ranges::max(
         views, {}, [](const View& view) { return std::pair(view.newest_object_ns, view.files); });
     if (!cutoff_) {
@@ -82,14 +88,16 @@ ListingWitnesses::Verdict ListingWitnesses::judge(const pb::FileListing& listing
     // A sort may take what a listing lacks for late arrivals, but it never confirms what it cannot see.
     likeliest_ = fullest.fingerprint;
   }
-  return likeliest_ == own.fingerprint ? Verdict::kStands : Verdict::kStale;
+  // The lister's cache may have expired since its listing, which its second view then says nothing about.
+  const bool has_gained = own.files > listing.files() || own.newest_object_ns > listing.newest_object_ns();
+  return likeliest_ == own.fingerprint && !has_gained ? Verdict::kStands : Verdict::kStale;
 }
 
 void ListingWitnesses::ask_for_older(uint64_t files_ns, uint64_t objects_ns) {
   cutoff_.emplace().set_listed_ns(files_ns);
   cutoff_->set_newest_object_ns(objects_ns);
   for (const auto& [node, answer] : std::exchange(answers_, {})) {
-    if (answer.view) ask(node);
+    if (answer.view || !answer.is_in) ask(node);
   }
   ask(lister_);
 }
@@ -99,10 +107,12 @@ ListingWitnesses::View ListingWitnesses::view_of(const pb::FileListing& listing)
 }
 
 int ListingWitnesses::doubt(NodeId node) const {
-  if (job_.world.machine(node) == job_.world.machine(lister_)) return 3;
   const auto answer = answers_.find(node);
-  if (answer == answers_.end() || !answer->second.view) return 1;
-  return answer->second.view->fingerprint == likeliest_ ? 0 : 2;
+  const std::optional<View> view = answer == answers_.end() ? std::nullopt : answer->second.view;
+  const bool agrees = view && view->fingerprint == likeliest_;
+  if (job_.world.machine(node) == job_.world.machine(lister_)) return agrees ? 1 : 4;
+  if (agrees) return 0;
+  return view ? 3 : 2;
 }
 
 }  // namespace prefixsort

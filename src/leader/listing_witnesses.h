@@ -42,6 +42,7 @@ class ListingWitnesses {
   bool has_asked_ = false;
   std::optional<pb::FileListing> cutoff_;  // of the second vote, which leaves out what is after its times
   std::map<NodeId, Answer> answers_;
+  std::optional<int64_t> most_answered_ms_;
   uint64_t likeliest_ = 0;  // of the witnesses' fingerprints
 };
 

@@ -32,16 +32,20 @@ bool FileLister::is_as_fixed(const Listing& files, const pb::FileListing& fixed)
 // Files that have arrived since are for the next job. The clock only finds them: the fingerprint decides.
 std::optional<Listing> FileLister::find(const pb::FileListing& fixed) const {
   if (Listing now = list(); is_as_fixed(now, fixed)) return now;
-  ListingCutoff cutoff{fixed.listed_ns(), fixed.newest_object_ns()};
-  Listing then = list(cutoff);
-  if (is_as_fixed(then, fixed)) return then;
   Members members{};
   if (std::cmp_equal(fixed.members_size(), members.size()))
     std::ranges::copy(fixed.members(), members.begin());
-  cutoff.late = find_late_arrivals(then, members, fixed.began_ns());
-  cutoff.skips_moved = cutoff.late.empty();
-  Listing unmoved = list(cutoff);
-  return is_as_fixed(unmoved, fixed) ? std::optional(unmoved) : std::nullopt;
+  // More folders may arrive between a round's two walks, so the second round skips all that were moved.
+  for (const bool is_last : {false, true}) {
+    ListingCutoff cutoff{fixed.listed_ns(), fixed.newest_object_ns()};
+    Listing then = list(cutoff);
+    if (is_as_fixed(then, fixed)) return then;
+    cutoff.late = find_late_arrivals(then, members, fixed.began_ns());
+    cutoff.skips_moved = is_last || cutoff.late.empty();
+    if (Listing unmoved = list(cutoff); is_as_fixed(unmoved, fixed)) return unmoved;
+    if (cutoff.late.empty()) break;
+  }
+  return std::nullopt;
 }
 
 }  // namespace prefixsort

@@ -113,6 +113,8 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
   const FileLister lister = lister_of(node, request.patterns(), request.local());
   if (request.as_witness()) return witness(lister, request);
   if (request.only_if_more() && lister.is_as_fixed(lister.list(), request.must_find())) return {};
+  const TimedListing timed = settle_listing([&] { return lister.list(); });
+  // This comes second, or a file could leave between the check and the new listing.
   if (request.has_must_find()) {
     pb::SortSplits earlier;
     earlier.set_input_kind(pb::INPUT_LOCAL);
@@ -120,7 +122,6 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
     *earlier.mutable_listing() = request.must_find();
     list_fixed(node, {}, earlier);
   }
-  const TimedListing timed = settle_listing([&] { return lister.list(); });
   const Listing& files = timed.files;
   pb::ListedInput listed;
   listed.set_unmatched(files.unmatched());

@@ -1,0 +1,30 @@
+"""A `--local` job has sorted three nodes' files, 2,000 each, and waits for the fourth. One of those files is
+renamed into that node's folder, and the node returns. The control moves it before the job."""
+
+import os
+from pathlib import Path
+
+from cases.rig.basics import ROOT, until
+from cases.rig.inputs import write
+from cases.rig.local import LocalCluster
+
+
+def show(control):
+    data = Path(ROOT, "data")
+    for node in range(4):
+        for number in range(2000):
+            write(data / f"n{node}" / str(number), [b"own %d\n" % node])
+    c = LocalCluster(4, memory="256M", inputs=[data])
+    c.kill(late := "n3" if c.leader() != "n3" else "n2")
+    until(lambda: not c.is_up(late), "the node to be down")
+    moved = write(data / (late if control else "n0") / "moved", [b"moved\n"])
+    job = c.detach("submit", "t", "--local", data / "{node}" / "*")
+    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first sorts")
+    if not control:
+        os.rename(moved, data / late / "moved")
+    c.start_all()
+    status, _ = c.follow(job, 60)
+    if status.get("state") != "committed":
+        return control or status.get("state") != "failed", f"{status.get('state')}: {status.get('error')}"
+    count = c.keys("t").count(b"moved")
+    return count != 1, f"committed the moved file's key {count} times"
