@@ -10,6 +10,6 @@ Found by a tester, a model, in [the second vote](bug-stale-lister-of-busy-input.
 
 **Left.** By reading, a stale listing still stands if it has as many files as the second view and no older newest object. That takes a cache that expires between the votes, and as many deletions or arrivals as the files that it hid.
 
-**Test.** The case `expiring-cache-confirms-stale-listing`.
+**Tests.** The cases `expiring-cache-confirms-stale-listing` and, on files, `expiring-mount-confirms-stale-listing`.
 
 **Cost.** One more listing, and a `listing_overruled` line in the log, if objects or folders arrive between the votes.
