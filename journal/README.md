@@ -183,10 +183,12 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [An empty value took the next option](bug-empty-value-takes-next-option.md)
 - [After `rotate --finish`, etcd still accepted the old certificate](bug-etcd-keeps-old-certificate.md)
 - [etcd stays down after a restore](bug-etcd-stays-down-after-a-restore.md)
+- [A cache that expires between the votes confirms its stale listing](bug-expiring-cache-confirms-stale-listing.md)
 - [An export cannot resume on a node with another account number](bug-export-cannot-resume-under-other-uid.md)
 - [An export ignored its folder's default ACL](bug-export-ignores-folders-default-acl.md)
 - [After a crash of the S3 server an export can never be finished](bug-export-is-stuck-after-server-crash.md)
 - [A half-published S3 export cannot be finished under another leader](bug-export-is-stuck-under-another-leader.md)
+- [An export lands on an old mount](bug-export-lands-on-old-mount.md)
 - [An export lands on the disk of a node that lacks the mount](bug-export-lands-on-one-nodes-disk.md)
 - [`export --parts` gives unequal and empty files under a takedown](bug-export-parts-are-uneven-under-a-takedown.md)
 - [An export held a takedown once for each part](bug-exports-copy-takedown-per-part.md)
@@ -198,6 +200,8 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A stored file is trusted by its name](bug-file-is-trusted-by-its-name.md)
 - [A file that is moved between two nodes' folders is lost](bug-file-moved-between-nodes-is-lost.md)
 - [A file that is moved during a listing is lost](bug-file-moved-during-listing-is-lost.md)
+- [A file that is moved during a node's second look is lost](bug-file-moved-in-second-look-is-lost.md)
+- [A sorted file that is moved to a down node is read again](bug-file-moved-to-down-node-is-doubled.md)
 - [A file that was missing at a node's start is not taken back](bug-file-put-back-is-not-used.md)
 - [A reader's filter ran for good, or took ten times `--memory`](bug-filter-never-ends.md)
 - [`cluster sync` erased the first edit of a copy without a word](bug-first-edit-erased-by-sync.md)
@@ -209,6 +213,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A full leader with long keys passes `--memory`](bug-full-leader-passes-memory.md)
 - [An origin with a full disk failed a job on shared input](bug-full-origin-fails-merge.md)
 - [An owner whose disk had just filled failed a first night](bug-full-owner-fails-first-night.md)
+- [A stale view with deleted files wins while folders arrive](bug-fuller-stale-view-fails-busy-job.md)
 - [Disks that were given up, and one snapshot, undo a commit](bug-given-up-disks-outvote-a-commit.md)
 - [A host that was given up came back and undid `cluster recover`](bug-given-up-host-undoes-recover.md)
 - [A cluster that had grown stopped with the loss of one rack](bug-grown-cluster-stops-with-one-rack.md)
@@ -411,6 +416,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A short pause of two nodes fails an upload that is wholly stored](bug-short-pause-fails-stored-upload.md)
 - [Readers behind one slow link slow the whole cluster](bug-slow-readers-block-lookups.md)
 - [Slow small downloads refuse look-ups](bug-slow-small-downloads-refuse-lookups.md)
+- [One crawling mount holds up the listing of busy input](bug-slow-witness-holds-up-busy-job.md)
 - [A small table or part waited for slow downloads](bug-small-part-waits-for-transfers.md)
 - [A snapshot with its memory undid a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
 - [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
@@ -439,6 +445,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`--report` kept last night's verdict](bug-stale-report-after-failed-submit.md)
 - [A stale S3 listing on the leader commits short](bug-stale-s3-listing-on-leader-commits-short.md)
 - [A keeper's start moved an etcd member to a host without etcd](bug-start-moves-member-to-host-without-etcd.md)
+- [Folders that keep arriving fail jobs](bug-steady-folders-fail-job.md)
 - [A very slow HTTPS upload is closed](bug-steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](bug-steady-slow-transfer-is-closed.md)
 - [A job reused files that lacked the keys of a later takedown](bug-takedown-behind-upload-lifts-half.md)

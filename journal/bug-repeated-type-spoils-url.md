@@ -11,3 +11,6 @@ Found by a tester, a model.
 **Tests.** The case `repeated-type-spoils-url`, and `CdxColumns.SpacesMoveNoField`.
 
 **Cost.** A URL with a space, whose last word looks like `text/b,` or `image/b;`, loses that word to the type. Nothing in the line tells the two apart.
+
+**Unregistered types.** The next tester, a model, found that `binary/octet-stream, image/png` then left its first type in the URL (the case `unregistered-first-type-spoils-url`, which failed before). Four customary top-level types and `x-` now count too.
+Any other stays in the URL, since the line is ambiguous.

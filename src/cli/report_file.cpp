@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <fstream>
-#include <nlohmann/json.hpp>
 #include <string_view>
 
 namespace prefixsort {
@@ -24,8 +23,10 @@ void clear_report(const CLI::App& program, std::span<char*> words) {
   // The command says so if it cannot write there. Wrong words may name any file, such as an input.
   std::error_code ignored;
   if (!std::filesystem::is_regular_file(report, ignored)) return;
-  if (nlohmann::json::parse(std::ifstream(std::string(report)), nullptr, false).contains("state"))
-    std::filesystem::resize_file(report, 0, ignored);
+  constexpr std::string_view kStart = "{\n  \"job\": \"";  // of every report, even a torn one
+  std::string start(kStart.size(), '\0');
+  std::ifstream(std::string(report)).read(start.data(), std::ssize(start));
+  if (start == kStart) std::filesystem::resize_file(report, 0, ignored);
 }
 
 }  // namespace prefixsort

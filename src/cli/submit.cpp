@@ -39,16 +39,16 @@ void check_report(const SubmitOptions& options) {
     if (is_regular_file(input, ignored) && equivalent(input, report, ignored))
       fail(Fault::kUsage, "--report: {} is also the job's input", report.string());
   }
-  // A pattern may match it, or `--report in/*` may have taken the first input for its value.
-  if (is_regular_file(report) && file_size(report) > 0 && std::ifstream(report).peek() != '{' &&
-      !equivalent(report, "/dev/stdout", ignored) && !equivalent(report, "/dev/stderr", ignored))
-    fail(Fault::kUsage, "--report: {} holds something other than a report; remove it first", report.string());
   const Path path =
       std::filesystem::exists(report) ? report : std::filesystem::absolute(report).parent_path();
   if (std::filesystem::is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
   if (::access(path.c_str(), W_OK) != 0) {
     fail(Fault::kFailed, "--report: cannot write {}: {}", report.string(), describe_errno(errno));
   }
+  // An earlier report is empty by now. A pattern may match this, or `--report in/*` have named an input.
+  if (is_regular_file(report) && file_size(report) > 0 && !equivalent(report, "/dev/stdout", ignored) &&
+      !equivalent(report, "/dev/stderr", ignored))
+    fail(Fault::kUsage, "--report: {} holds something other than a report; remove it first", report.string());
 }
 
 void write_report(const ClusterClient& client, const pb::JobView& job, const std::string& path) {

@@ -73,12 +73,14 @@ size_t find_last_type(std::span<const std::string_view> words) {
   return last;
 }
 
-// Whether a word begins with one of IANA's top-level types, or with that of `other`.
+// Whether a word begins with one of IANA's top-level types, one that servers send, or that of `other`.
 bool has_known_top_level(std::string_view word, std::string_view other) {
   constexpr std::array<std::string_view, 10> kRegistered = {
       "application", "audio", "font", "haptics", "image", "message", "model", "multipart", "text", "video"};
+  constexpr std::array<std::string_view, 4> kCustomary = {"binary", "chemical", "httpd", "unknown"};
   const std::string top = lower_case(word.substr(0, word.find('/')));
-  return std::ranges::count(kRegistered, top) > 0 || lower_case(other).starts_with(top + '/');
+  return std::ranges::count(kRegistered, top) > 0 || std::ranges::count(kCustomary, top) > 0 ||
+         top.starts_with("x-") || lower_case(other).starts_with(top + '/');
 }
 
 // A header that was sent twice gives a list, as `text/html; charset=utf-8, text/html`. A URL may end in
