@@ -368,6 +368,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [After resets, a job stood still on a sound network, and failed](bug-resets-fail-small-job.md)
 - [A restart from before a job was reported as a crash in it](bug-restart-before-job-called-crash.md)
 - [A restarted node counted files whose names were not yet durable](bug-restart-counts-unsynced-names.md)
+- [A rolling restart and a drain fail a paused upload](bug-restarts-drop-paused-load.md)
 - [Another account's mapped write commits as a blend](bug-resting-mapped-write-commits-blend.md)
 - [A backup from before all keepers were replaced never served](bug-restore-after-all-keepers-replaced.md)
 - [After a restore, commands did not name the host that etcd waited for](bug-restore-names-no-missing-member.md)
@@ -411,6 +412,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Nodes exported ZipNum with short blocks](bug-shared-zipnum-has-short-blocks.md)
 - [A short step of the clock hid a failed job](bug-short-clock-step-hides-failed-job.md)
 - [A second removal list hides one with CR line ends](bug-short-cr-list-beside-another-accepted.md)
+- [A reset late in a slow read fails it](bug-short-cut-fails-slow-read.md)
 - [A brief mapped write commits as a blend](bug-short-mapping-commits-blend.md)
 - [A short pause of two nodes failed a `load` that was wholly stored](bug-short-pause-fails-stored-load.md)
 - [A short pause of two nodes fails an upload that is wholly stored](bug-short-pause-fails-stored-upload.md)
