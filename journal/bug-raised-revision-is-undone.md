@@ -14,7 +14,7 @@ Found by a tester, a model.
 
 **Rejected.** Counting a file without a record as confirmed, which spreads in the same way. Treating it as a plain edit of the record: secrets that 0.6.0 had changed would be put back.
 
-**Still open.** A host that the edit did not reach undoes it on the others, even one that was down meanwhile. Nodes cannot tell that from a stray file on most hosts. The case `down-host-undoes-raised-edit` is expected to fail. By reading, a host that was down from the first upgrade to the second does the same to 0.6.0's changes.
+**Still open.** A host that the edit did not reach undoes it on the others, even one that was down meanwhile. Nodes cannot tell that from a stray file on most hosts. The case `down-host-undoes-raised-edit` is expected to fail. It [undoes commands too](bug-returning-host-undoes-commands.md), unless `sync` runs first.
 
 **Tests.** The cases `raised-revision-is-undone`, `raised-revision-without-record` and `raised-stale-edit-vanishes`, which all failed before.
 

@@ -128,6 +128,8 @@ Answers pull(const Path& path) {
       fail(Fault::kFailed, "the nodes refuse {}, so nothing has changed ({})", path.parent_path().string(),
            answers.errors[0]);
     ConfigFolder folder(path);
+    // Once this folder has a record, an edit of what `cluster init` wrote no longer looks like one.
+    if (folder.before_edit() == "") check_moved_nodes({}, folder.cluster());
     if (const pb::ConfigBundle* newest = answers.newest()) adopt(folder, *newest);
     refuse_unsent_edit(folder);
     has_changed = folder.cluster().keepers != cluster.keepers;
@@ -177,7 +179,10 @@ bool has_leader(const ClusterFile& cluster) try {
 // With no leader the edit goes ahead, since it may be what gets the cluster one.
 void check_lowered_memory(const Proposal& own) try {
   const ClusterFile last = own.before();
-  if (own.cluster.memory_bytes >= last.memory_bytes) return;
+  // A local folder does not tell what it was edited from.
+  if (last.local ? !exchange(last, last.keepers, {}, kNodeProbeMs).has_most_of(last.keepers)
+                 : own.cluster.memory_bytes >= last.memory_bytes)
+    return;
   ClusterClient client(last);
   const uint64_t least_bytes = fetch_status(client, {.patience_ms = kLeaderMs}).least_memory_bytes();
   if (own.cluster.memory_bytes < least_bytes)
@@ -187,6 +192,21 @@ void check_lowered_memory(const Proposal& own) try {
          least_bytes, format_size(least_bytes), own.cluster.path.string());
 } catch (const Error& error) {
   if (error.fault() != Fault::kUnreachable) throw;
+}
+
+// Whether the file has a later revision than the folder's record, and all of the record's nodes.
+bool is_raised(const ConfigFolder& folder) {
+  const std::string recorded = folder.before_edit().value_or("");
+  return !folder.has_record() && !recorded.empty() &&
+         ClusterFile::parse(folder.cluster().path, recorded).nodes.size() <= folder.cluster().nodes.size();
+}
+
+// Whether most keepers answer, and no node that answers has another bundle.
+bool is_undisputed(const Proposal& own) {
+  const Answers answers = exchange(own.cluster, all_nodes(own.cluster), {}, kPullMs);
+  return answers.has_most_of(own.cluster.keepers) && std::ranges::all_of(answers.of, [&](const auto& entry) {
+           return entry.second.bundle().checksum() == own.base.checksum();
+         });
 }
 
 // Steps 2 and 3. False if another command has got ahead, or if the answers are no longer enough.
@@ -311,8 +331,6 @@ Edited push_config(const Path& path) {
 Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent) {
   if (const ClusterFile cluster = ClusterFile::load(path); cluster.local) {
     refuse_running_copy(cluster);
-    const Proposal own{ConfigFolder(path)};
-    check_lowered_memory(own);
     // All nodes share this folder, so its lock is enough.
     ConfigFolder folder(path);
     folder.install(Proposal(folder).make(folder.bundle().revision() + 1, change));
@@ -333,8 +351,10 @@ void confirm_config(const Path& path) {
 }
 
 Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
+  const bool was_raised = is_raised(ConfigFolder(path));
   const Answers pulled = pull(path);
   const Proposal own{ConfigFolder(path)};
+  if (own.cluster.local) check_lowered_memory(own);
   if (!own.cluster.local && pulled.of.empty())
     fail(Fault::kUnreachable,
          "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",
@@ -345,7 +365,10 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
     return !outranks(own.base, theirs) && !outranks(theirs, own.base) &&
            theirs.checksum() != own.base.checksum();
   });
-  if (own.text == own.base.cluster_file() && !needs_revision &&
+  // Until a raised file is confirmed, the older record of a host that is down outranks it.
+  const bool needs_confirming =
+      was_raised && own.base.confirmed() == 0 && own.base.ancestors().empty() && is_undisputed(own);
+  if (own.text == own.base.cluster_file() && !needs_revision && !needs_confirming &&
       !can_mend_certificate(own.cluster, own.base_secrets(), authority_key))
     return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest())};
   const auto mend_certificate = [&](const ClusterFile& cluster, Secrets& secrets) {
