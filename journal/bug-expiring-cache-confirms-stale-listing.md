@@ -6,10 +6,10 @@ Found by a tester, a model, in [the second vote](bug-stale-lister-of-busy-input.
 
 **Cause.** The second vote judged the lister's new view, which agreed with the others. Its first listing was then stored.
 
-**Fix.** If the lister's second view has more files or a newer object than its listing, that listing is dropped. A machine that holds the winning view lists again, and the lister itself only if no other does.
+**Fix.** A listing stands only if the lister's second view has its very fingerprint. Otherwise a machine that holds the winning view lists again, and the lister itself only if no other does.
 
-**Left.** By reading, a stale listing still stands if it has as many files as the second view and no older newest object. That takes a cache that expires between the votes, and as many deletions or arrivals as the files that it hid.
+**Failed attempt.** Dropping it only if the second view had more files or a newer object. The next tester hid the missing files behind arrivals, which committed short, and behind deletions, which failed the job.
 
-**Tests.** The cases `expiring-cache-confirms-stale-listing` and, on files, `expiring-mount-confirms-stale-listing`.
+**Tests.** The cases `expiring-cache-confirms-stale-listing` and, on files, `expiring-mount-confirms-stale-listing`. For the attempt, `arrivals-hide-expired-stale-listing` and `expiring-view-of-rolling-input-fails-job`.
 
-**Cost.** One more listing, and a `listing_overruled` line in the log, if objects or folders arrive between the votes.
+**Cost.** One more listing, and a `listing_overruled` line in the log, if input arrives during the listing or between the votes.

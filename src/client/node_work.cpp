@@ -1,6 +1,7 @@
 #include "client/node_work.h"
 
 #include "client/status.h"
+#include "s3/url.h"
 
 namespace prefixsort {
 namespace {
@@ -53,8 +54,11 @@ NodeWork::Vote NodeWork::admit_by(const pb::Request& test, bool needs_majority) 
     return passed.size() >= std::min<size_t>(2, machines.size()) &&
            (!needs_majority || 2 * passed.size() > voters.size());
   };
+  // A mount that hangs says nothing of S3, where two machines will not do.
+  const bool is_s3 = is_s3_url(test.export_step().target());
   const auto is_awaited = [&](const Worker& worker) {
-    return worker.up && worker.admission == Admission::kUntested && !(worker.hangs && passed.size() > 1);
+    return worker.up && worker.admission == Admission::kUntested &&
+           (is_s3 || !worker.hangs || passed.size() < 2);
   };
   const int64_t start_ms = last_busy_ms_ = steady_ms();
   while (!have_enough_passed() && std::ranges::any_of(workers_, is_awaited) &&

@@ -36,8 +36,6 @@ AnswerSpool::~AnswerSpool() {
   if (is_used_) disk_threads().post([spool = std::move(spool_)] {});
 }
 
-bool AnswerSpool::is_stalled() { return late_writes > 0 && !hang_watch().hangs(Storage::kOwn); }
-
 bool AnswerSpool::append(std::shared_ptr<const std::string> text) {
   if (late_writes > 0 || hang_watch().hangs(Storage::kOwn)) return false;
   is_used_ = true;

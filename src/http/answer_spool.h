@@ -15,9 +15,6 @@ class AnswerSpool {
   AnswerSpool& operator=(const AnswerSpool&) = delete;
   ~AnswerSpool();
 
-  // Whether a write is late on a disk that does not count as hung yet, and so may soon be back.
-  static bool is_stalled();
-
   uint64_t bytes() const { return spool_->bytes(); }
   // False if the disk fails, is full or is late. The spool must then not be used again.
   bool append(std::shared_ptr<const std::string> text);

@@ -167,10 +167,8 @@ class LookupResponse final : public PieceWriter {
 
   void take(std::string_view piece) override {
     if (spool_.bytes() + piece.size() > kMostLookupBytes) throw TooLarge();
-    if (spool_.append(std::make_shared<std::string>(piece))) return;
-    // As for a rebuild, it tries again for a while, since a bulk read would queue behind transfers.
-    if (AnswerSpool::is_stalled()) throw MustWait(ReadStep::kAwaitRebuild);
-    throw TooLarge();  // for this disk, and a bulk read needs none
+    if (!spool_.append(std::make_shared<std::string>(piece)))
+      throw TooLarge();  // for this disk, and a bulk read needs none
   }
 
   Gateway& gateway_;

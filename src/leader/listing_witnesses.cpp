@@ -89,8 +89,8 @@ ListingWitnesses::Verdict ListingWitnesses::judge(const pb::FileListing& listing
     likeliest_ = fullest.fingerprint;
   }
   // The lister's cache may have expired since its listing, which its second view then says nothing about.
-  const bool has_gained = own.files > listing.files() || own.newest_object_ns > listing.newest_object_ns();
-  return likeliest_ == own.fingerprint && !has_gained ? Verdict::kStands : Verdict::kStale;
+  return likeliest_ == own.fingerprint && own.fingerprint == listing.fingerprint() ? Verdict::kStands
+                                                                                   : Verdict::kStale;
 }
 
 void ListingWitnesses::ask_for_older(uint64_t files_ns, uint64_t objects_ns) {
