@@ -210,6 +210,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A full disk stops `cluster up`](bug-full-disk-stops-cluster-up.md)
 - [Full disks stop etcd, and with it `rm` and reads](bug-full-disks-stop-etcd.md)
 - [A full disk kept a node from starting](bug-full-disks-stop-restart.md)
+- [With the real folder full, an export lands on an old mount](bug-full-folder-sends-export-to-old-mount.md)
 - [A full leader with long keys passes `--memory`](bug-full-leader-passes-memory.md)
 - [An origin with a full disk failed a job on shared input](bug-full-origin-fails-merge.md)
 - [An owner whose disk had just filled failed a first night](bug-full-owner-fails-first-night.md)
@@ -227,6 +228,8 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [One hung disk of three held a job](bug-hung-disk-of-three-holds-job.md)
 - [Work on a node whose disk or mount hung had no time limit](bug-hung-disk-stalls-work.md)
 - [After the disk of etcd's leader hung, no new leader kept office for up to 21 s](bug-hung-etcd-disk-delays-hand-over.md)
+- [An export that hangs holds up all others](bug-hung-export-holds-up-s3-export.md)
+- [A hung output folder failed exports to S3](bug-hung-folder-fails-s3-export.md)
 - [A hung read waits on while others keep its link busy](bug-hung-read-waits-on-busy-link.md)
 - [Sorts that hang on one mount fail all other jobs](bug-hung-sorts-fail-other-jobs.md)
 - [An identical retry was refused](bug-identical-retry-refused.md)
@@ -269,6 +272,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`--local` on S3 reads only one node's objects if they look alike](bug-local-s3-objects-of-one-size-are-lost.md)
 - [Overlapping `--local` patterns on S3 double an object](bug-local-s3-overlap-is-doubled.md)
 - [In a one-machine cluster, a stale edit undid a change](bug-local-stale-edit-undoes-change.md)
+- [`sync` accepted too low a `memory_bytes` on a local cluster](bug-local-sync-lowers-memory.md)
 - [A list of paths with CR line ends is refused above 1 MiB](bug-long-cr-list-is-refused.md)
 - [A failed download with long headers committed as keys](bug-long-http-headers-commit-as-keys.md)
 - [A read of a long key fails on a thin link](bug-long-key-fails-on-thin-link.md)
@@ -380,6 +384,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A retry with the same lines is refused if they come another way](bug-retry-from-standard-input-is-refused.md)
 - [A node that was drained while down was left out of every night after its return](bug-returned-node-stays-retired.md)
 - [A returning node's unchecked copy replaces a sound one](bug-returning-copy-evicts-a-sound-one.md)
+- [A returning host undid the commands that it had missed](bug-returning-host-undoes-commands.md)
 - [Filters ran before `resolveRevisits`](bug-revisits-resolved-after-filter.md)
 - [A rewrite within one second commits as a blend](bug-rewrite-within-a-second-commits-blend.md)
 - [A file that is rewritten during an upload or a load commits as a blend](bug-rewritten-file-commits-as-a-blend.md)
@@ -448,8 +453,10 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A stale S3 listing on the leader commits short](bug-stale-s3-listing-on-leader-commits-short.md)
 - [A keeper's start moved an etcd member to a host without etcd](bug-start-moves-member-to-host-without-etcd.md)
 - [Folders that keep arriving fail jobs](bug-steady-folders-fail-job.md)
+- [Folders that arrive with a fresh `_SUCCESS` can fail a job](bug-steady-marked-folders-fail-job.md)
 - [A very slow HTTPS upload is closed](bug-steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](bug-steady-slow-transfer-is-closed.md)
+- [`sync` hid a first edit that put two machines on one host](bug-synced-first-edit-doubles-host.md)
 - [A job reused files that lacked the keys of a later takedown](bug-takedown-behind-upload-lifts-half.md)
 - [Reads of several tables with long takedowns do not end](bug-takedown-lists-thrash-leader.md)
 - [After a restore, a new takedown passed for one that was lost](bug-takedown-numbers-return-after-restore.md)
