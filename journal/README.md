@@ -132,6 +132,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [On busy machines, waits for a mirror without room did not end](bug-busy-machines-wait-for-room.md)
 - [A cancelled job's download holds up the next job](bug-cancelled-s3-read-holds-next-job.md)
 - [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
+- [Two changes of the cluster looked done a moment too early](bug-change-looks-done-too-early.md)
 - [`cluster down` on a copy of a local cluster's folder stopped nothing](bug-changes-miss-running-copy.md)
 - [A check of a sound file fails while an older version is dropped](bug-check-fails-while-a-version-is-dropped.md)
 - [Checks read the page cache, so a damaged disk passes](bug-checks-read-the-page-cache.md)

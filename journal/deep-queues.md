@@ -74,6 +74,7 @@ In 26 more such runs with 16 KiB, none lost it, and the whole case passed 4 of 4
 So a lease can still run out in that burst on a starved host.
 
 The gap now does count from the request. Seven later runs of `wide` on a busy machine kept their leader, which is too few to say that a loss in one run of 32 is gone.
+It is not: at 1ec8384, one run of 23 lost its leader when the lease ran out, with a load of about 140 on 32 cores.
 
 ## What was not built
 

@@ -330,11 +330,21 @@ void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster, 
   await_members(before, cluster, deadline_ms);
   ClusterClient client(cluster);
   const NodeSet wanted(cluster.keepers.begin(), cluster.keepers.end());
-  await("the new keeper", deadline_ms, [&] {
-    return keepers_agree(client, cluster, [&](const NodeSet& members) {
-      if (cluster.keepers != before.keepers) return members == wanted;
-      return wanted.contains(old_node) || !members.contains(old_node);
-    });
+  const auto fit = [&](const NodeSet& members) {
+    if (cluster.keepers != before.keepers) return members == wanted;
+    return wanted.contains(old_node) || !members.contains(old_node);
+  };
+  await("the new keeper", deadline_ms, [&] { return keepers_agree(client, cluster, fit); });
+  // Two of three can elect a leader only if the last one has verified both under the new rule. A sound keeper
+  // needs only a moment for that.
+  constexpr int64_t kVerifyMs = 3000;
+  const int64_t verified_ms = steady_ms() + kVerifyMs;
+  const auto is_verified = [&](const auto& entry) {
+    const keeper::Config config = parse_config(entry.second.config());
+    return entry.second.verified() && config.rules_size() == 1 && fit(members_of(config));
+  };
+  await("the keepers", verified_ms + kCatchUpMs, [&] {
+    return steady_ms() > verified_ms || std::ranges::all_of(ask_keepers(client, wanted), is_verified);
   });
   fetch_status(client, {});
 }

@@ -77,13 +77,25 @@ Json describe_node(const ClusterFile& cluster, NodeId node, const pb::NodeStatus
           {"stored_bytes", seen.stored_bytes()}};
 }
 
+// A member that has moved serves at once, but the others cannot call it until it has told them where it is.
+bool is_unannounced(EtcdAccess& access, size_t member, const EtcdConfig& config) try {
+  if (config.since_revision == 0) return false;
+  const EtcdClient::Json list =
+      EtcdClient(access).call_member(member, "cluster/member/list", EtcdClient::Json::object(), kLeaderMs);
+  return std::ranges::none_of(list.at("members"), [&](const EtcdClient::Json& entry) {
+    return entry.at("peerURLs").at(0) == "https://" + config.peer_address;
+  });
+} catch (const Error&) {
+  return false;
+}
+
 Json describe_member(const ClusterFile& cluster, EtcdAccess& access, size_t member) {
   const EtcdConfig& config = cluster.etcd[member];
   const std::optional<pid_t> pid = cluster.local ? running_pid(etcd_pid_file(cluster, member)) : std::nullopt;
   const bool serves = (pid || !cluster.local) && EtcdClient(access).member_serves_after_election(member);
   return {{"machine", config.machine},
           {"address", config.address},
-          {"state", serves ? "up" : "down"},
+          {"state", serves && !is_unannounced(access, member, config) ? "up" : "down"},
           {"pid", pid ? Json(*pid) : Json()},
           {"dir", config.dir.string()}};
 }
