@@ -162,6 +162,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [One damaged S3 listing commits a table without an object](bug-damaged-s3-listing-commits-short.md)
 - [Files on a dead or unmounted disk count as copies for ever](bug-dead-disk-counts-as-a-copy.md)
 - [A dead disk failed a `--local` job without waiting](bug-dead-disk-fails-local-job-at-once.md)
+- [A dead disk fails `load --local` at once](bug-dead-disk-fails-local-load.md)
 - [A dead leader with the only source cost a job all of its patience](bug-dead-leader-costs-small-merge-all-patience.md)
 - [One dead node cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md)
 - [A lost node failed a merge with a long removal list](bug-dead-node-fails-merge-with-removals.md)
@@ -306,6 +307,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [No leader on a disk without hard links](bug-no-hard-links-no-leader.md)
 - [A node that could not dial out held a `--local` night beyond its patience](bug-node-that-cannot-dial-out-holds-night.md)
 - [A node with very many files stays down in silence](bug-node-with-many-files-stays-down.md)
+- [A node that cannot dial out holds up a job with removals](bug-node-without-dialling-holds-removals.md)
 - [Two `cluster add`s from a stale copy undid a change](bug-offline-adds-undo-change.md)
 - [A committed job was later called cancelled](bug-old-commit-called-cancelled.md)
 - [An old etcd member stops the cluster for a minute](bug-old-etcd-member-stops-the-cluster-for-a-minute.md)
