@@ -15,9 +15,9 @@
 #include "base/cpu.h"
 #include "cpu_seconds.h"
 #include "dealt_keys.h"
-#include "exchange/range_pull.h"
+#include "exchange/owner/range_pull.h"
+#include "exchange/planning/training.h"
 #include "exchange/test_channel.h"
-#include "exchange/training.h"
 #include "sorter/runs.h"
 
 namespace prefixsort {

@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 #include "base/usage.h"
-#include "input/decoder.h"
+#include "input/decoding/decoder.h"
 
 #if __has_include(<isa-l/igzip_lib.h>)
 #include <isa-l/igzip_lib.h>

@@ -3,7 +3,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "input/listing.h"
+#include "input/listing/listing.h"
 
 namespace prefixsort {
 namespace {

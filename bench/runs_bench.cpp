@@ -11,7 +11,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/usage.h"
-#include "exchange/sampling.h"
+#include "exchange/planning/sampling.h"
 #include "input/read_ahead.h"
 #include "sorter/runs.h"
 

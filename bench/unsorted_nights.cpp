@@ -15,7 +15,7 @@
 #include <deque>
 
 #include "delta/sieve.h"
-#include "exchange/fingerprinted_slice.h"
+#include "exchange/origin/fingerprinted_slice.h"
 #include "exchange/rice.h"
 #include "format/fixed_record.h"
 #include "sorter/line_scan.h"

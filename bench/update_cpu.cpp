@@ -10,8 +10,8 @@
 #include "cpu_seconds.h"
 #include "dealt_keys.h"
 #include "delta/range_update.h"
-#include "exchange/range_summary.h"
-#include "exchange/segment_writer.h"
+#include "exchange/owner/range_summary.h"
+#include "exchange/owner/segment_writer.h"
 #include "exchange/test_channel.h"
 #include "sorter/runs.h"
 

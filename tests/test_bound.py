@@ -39,7 +39,7 @@ def test_hostile_keys_among_enough_origins_for_whole_keys(make_cluster):
 
 
 def test_the_longest_pattern_and_names_fit_what_the_plan_sets_aside(make_cluster):
-    """The sums are those of src/job/plan_budget.h, less the room for sorts that are raced."""
+    """The sums are those of src/job/budget/plan_budget.h, less the room for sorts that are raced."""
     cluster = make_cluster(nodes=3, memory="64M")
     turn_on_tls(cluster)
     folder = cluster.inputs

@@ -1,6 +1,6 @@
 """The rules that keep the byte counts honest, checked from outside the nodes.
 
-That the order is final before any tail is asked for is tested in src/exchange/range_pull_test.cpp.
+That the order is final before any tail is asked for is tested in src/exchange/owner/range_pull_test.cpp.
 """
 
 import contextlib

@@ -4,14 +4,14 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "catalog/absent_members.h"
 #include "catalog/boot_clock.h"
-#include "catalog/descent.h"
-#include "catalog/keeper.h"
-#include "catalog/keeper_feed.h"
-#include "catalog/moved_members.h"
+#include "catalog/etcd/absent_members.h"
+#include "catalog/etcd/moved_members.h"
+#include "catalog/keepers/descent.h"
+#include "catalog/keepers/keeper.h"
+#include "catalog/keepers/keeper_feed.h"
+#include "catalog/keepers/recovery.h"
 #include "catalog/number_file.h"
-#include "catalog/recovery.h"
 
 namespace prefixsort {
 namespace {

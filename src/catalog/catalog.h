@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 #include "net/network.h"
 
 namespace prefixsort {

@@ -1,9 +1,9 @@
 #include <fmt/ranges.h>
 
 #include "base/size.h"
+#include "catalog/config/topology.h"
+#include "catalog/etcd/moved_members.h"
 #include "catalog/founding.h"
-#include "catalog/moved_members.h"
-#include "catalog/topology.h"
 #include "cli/arguments.h"
 #include "cli/cluster_changes.h"
 #include "cli/cluster_option.h"

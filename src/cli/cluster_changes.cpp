@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "catalog/topology.h"
+#include "catalog/config/topology.h"
 #include "cli/cluster_option.h"
 #include "cli/terminal.h"
 #include "client/tables.h"

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/error.h"
-#include "catalog/config_bundle.h"
+#include "catalog/config/config_bundle.h"
 
 namespace prefixsort {
 

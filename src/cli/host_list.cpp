@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
-#include "catalog/host_port.h"
+#include "catalog/config/host_port.h"
 #include "cli/terminal.h"
 #include "input/typed_list.h"
 

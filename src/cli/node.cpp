@@ -11,7 +11,7 @@
 #include "base/disk_call.h"
 #include "base/log.h"
 #include "base/usage.h"
-#include "catalog/topology.h"
+#include "catalog/config/topology.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "client/cluster_client.h"

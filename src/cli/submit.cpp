@@ -13,7 +13,7 @@
 #include "client/job_spec.h"
 #include "client/jobs.h"
 #include "client/status.h"
-#include "input/path_list.h"
+#include "input/listing/path_list.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {

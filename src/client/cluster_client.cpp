@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/clock.h"
-#include "catalog/tokens.h"
+#include "catalog/config/tokens.h"
 #include "client/descriptors.h"
 #include "protocol/ids.h"
 

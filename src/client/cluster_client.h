@@ -3,7 +3,7 @@
 #include <atomic>
 #include <functional>
 
-#include "catalog/cluster_watch.h"
+#include "catalog/config/cluster_watch.h"
 #include "client/pin.h"
 #include "client/read_budget.h"
 #include "protocol/calls.h"

@@ -6,7 +6,7 @@
 #include "base/clock.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
-#include "job/tally.h"
+#include "job/budget/tally.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {

@@ -9,7 +9,7 @@
 #include "base/duration.h"
 #include "base/error.h"
 #include "base/size.h"
-#include "input/path_list.h"
+#include "input/listing/path_list.h"
 
 namespace prefixsort {
 namespace {

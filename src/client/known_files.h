@@ -1,7 +1,7 @@
 #pragma once
 
 #include "input/line_reader.h"
-#include "job/known_files.h"
+#include "job/planning/known_files.h"
 
 namespace prefixsort {
 

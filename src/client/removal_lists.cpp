@@ -6,8 +6,8 @@
 
 #include "base/error.h"
 #include "client/key_bounds.h"
-#include "input/foreign_formats.h"
-#include "job/listed_keys.h"
+#include "input/decoding/foreign_formats.h"
+#include "job/planning/listed_keys.h"
 #include "protocol/ids.h"
 #include "sorter/runs.h"
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "exchange/source_runs.h"
+#include "exchange/origin/source_runs.h"
 #include "input/line_reader.h"
 #include "load/store_chunks.h"
 

@@ -5,7 +5,7 @@
 
 #include "client/job_spec.h"
 #include "client/table_cursor.h"
-#include "exchange/parts.h"
+#include "exchange/owner/parts.h"
 #include "protocol/ids.h"
 #include "sorter/crew.h"
 

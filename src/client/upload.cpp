@@ -5,13 +5,13 @@
 #include <thread>
 
 #include "base/duration.h"
-#include "catalog/copy_sets.h"
+#include "catalog/config/copy_sets.h"
 #include "client/jobs.h"
 #include "client/known_files.h"
 #include "client/show_loader.h"
 #include "client/status.h"
 #include "client/upload_digest.h"
-#include "job/file_owners.h"
+#include "job/planning/file_owners.h"
 #include "load/stall_watch.h"
 #include "load/store_chunks.h"
 #include "protocol/ids.h"

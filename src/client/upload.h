@@ -5,7 +5,7 @@
 #include "client/cluster_client.h"
 #include "client/removal_lists.h"
 #include "input/line_reader.h"
-#include "job/known_files.h"
+#include "job/planning/known_files.h"
 #include "load/placement.h"
 #include "protocol/ids.h"
 #include "strings/entry.h"

@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 
 namespace prefixsort {
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 
 namespace prefixsort {
 

@@ -15,7 +15,7 @@
 
 #include "base/clock.h"
 #include "base/size.h"
-#include "catalog/topology.h"
+#include "catalog/config/topology.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
 #include "cluster/layout.h"

@@ -3,7 +3,7 @@
 #include <future>
 #include <random>
 
-#include "catalog/lease.h"
+#include "catalog/etcd/lease.h"
 #include "cluster/test_cluster.h"
 
 namespace prefixsort {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "catalog/etcd_client.h"
+#include "catalog/etcd/etcd_client.h"
 
 namespace prefixsort {
 

@@ -9,7 +9,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "catalog/cluster_watch.h"
+#include "catalog/config/cluster_watch.h"
 #include "cluster/etcd_outage.h"
 #include "cluster/etcd_program.h"
 #include "cluster/etcd_reserve.h"

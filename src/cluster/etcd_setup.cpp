@@ -15,8 +15,8 @@
 #include <functional>
 
 #include "base/log.h"
+#include "catalog/config/host_port.h"
 #include "catalog/file_identity.h"
-#include "catalog/host_port.h"
 #include "cluster/etcd_reserve.h"
 
 namespace prefixsort {

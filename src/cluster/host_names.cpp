@@ -11,7 +11,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "catalog/host_port.h"
+#include "catalog/config/host_port.h"
 #include "net/socket.h"
 
 namespace prefixsort {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/quorum.h"
+#include "catalog/keepers/quorum.h"
 #include "client/cluster_client.h"
 
 namespace prefixsort {

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "catalog/host_port.h"
-#include "catalog/topology.h"
+#include "catalog/config/host_port.h"
+#include "catalog/config/topology.h"
 #include "cluster/edit.h"
 #include "cluster/host_names.h"
 #include "cluster/local_files.h"

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "catalog/config_bundle.h"
+#include "catalog/config/config_bundle.h"
 
 namespace prefixsort {
 

@@ -1,4 +1,4 @@
-#include "catalog/lease.h"
+#include "catalog/etcd/lease.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>

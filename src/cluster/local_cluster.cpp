@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "catalog/etcd_client.h"
+#include "catalog/etcd/etcd_client.h"
 #include "client/status.h"
 #include "cluster/etcd_program.h"
 #include "cluster/etcd_setup.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 
 namespace prefixsort {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/error.h"
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 
 namespace prefixsort {
 

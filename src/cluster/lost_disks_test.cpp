@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "catalog/keeper.h"
-#include "catalog/keeper_messages.h"
+#include "catalog/keepers/keeper.h"
+#include "catalog/keepers/keeper_messages.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/test_cluster.h"
 

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "catalog/etcd_client.h"
-#include "catalog/topology.h"
+#include "catalog/config/topology.h"
+#include "catalog/etcd/etcd_client.h"
 #include "client/status.h"
 #include "cluster/beacon.h"
 #include "cluster/call_nodes.h"

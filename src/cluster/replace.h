@@ -1,7 +1,7 @@
 #pragma once
 
-#include "catalog/cluster_file.h"
-#include "catalog/quorum.h"
+#include "catalog/config/cluster_file.h"
+#include "catalog/keepers/quorum.h"
 
 namespace prefixsort {
 

@@ -6,9 +6,9 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "catalog/etcd_client.h"
-#include "catalog/tokens.h"
-#include "catalog/topology.h"
+#include "catalog/config/tokens.h"
+#include "catalog/config/topology.h"
+#include "catalog/etcd/etcd_client.h"
 #include "cluster/secrets.h"
 
 namespace prefixsort {

@@ -14,8 +14,8 @@
 #include <set>
 
 #include "base/error.h"
-#include "catalog/host_port.h"
-#include "catalog/moved_members.h"
+#include "catalog/config/host_port.h"
+#include "catalog/etcd/moved_members.h"
 
 namespace prefixsort {
 namespace {

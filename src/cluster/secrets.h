@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/config_bundle.h"
+#include "catalog/config/config_bundle.h"
 
 namespace prefixsort {
 

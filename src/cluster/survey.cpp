@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "catalog/etcd_client.h"
+#include "catalog/etcd/etcd_client.h"
 #include "catalog/founding.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"

@@ -5,8 +5,8 @@
 #include "delta/fingerprint_table.h"
 #include "delta/segment.h"
 #include "exchange/fingerprints.h"
-#include "exchange/owner_slice.h"
-#include "exchange/slice_channel.h"
+#include "exchange/owner/owner_slice.h"
+#include "exchange/owner/slice_channel.h"
 
 namespace prefixsort {
 

@@ -1,7 +1,7 @@
 #include "delta/delta_writer.h"
 
-#include "exchange/parcel.h"
-#include "exchange/range_summary.h"
+#include "exchange/owner/range_summary.h"
+#include "exchange/recovery/parcel.h"
 
 namespace prefixsort {
 

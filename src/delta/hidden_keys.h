@@ -3,7 +3,7 @@
 #include <functional>
 #include <set>
 
-#include "exchange/key_list.h"
+#include "exchange/planning/key_list.h"
 #include "protocol/messages.pb.h"
 
 namespace prefixsort {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "exchange/key_hasher.h"
-#include "exchange/source_runs.h"
+#include "exchange/origin/source_runs.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {

@@ -7,7 +7,7 @@
 
 #include "delta/layered_page.h"
 
-#include "exchange/parcel.h"
+#include "exchange/recovery/parcel.h"
 
 namespace prefixsort {
 namespace {

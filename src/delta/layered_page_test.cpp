@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "exchange/range_summary.h"
+#include "exchange/owner/range_summary.h"
 #include "input/test_support.h"
 
 namespace prefixsort {

@@ -5,8 +5,8 @@
 
 #include "delta/base_matcher.h"
 #include "exchange/key_record.h"
-#include "exchange/range_summary.h"
-#include "exchange/spill_merge.h"
+#include "exchange/owner/range_summary.h"
+#include "exchange/owner/spill_merge.h"
 
 namespace prefixsort {
 namespace {

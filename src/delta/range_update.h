@@ -6,8 +6,8 @@
 #include "delta/delta_writer.h"
 #include "delta/dropped_keys.h"
 #include "delta/removals.h"
-#include "exchange/owner_slice.h"
-#include "exchange/slice_channel.h"
+#include "exchange/owner/owner_slice.h"
+#include "exchange/owner/slice_channel.h"
 
 namespace prefixsort {
 

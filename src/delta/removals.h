@@ -1,7 +1,7 @@
 #pragma once
 
 #include "delta/hidden_keys.h"
-#include "exchange/source_runs.h"
+#include "exchange/origin/source_runs.h"
 #include "strings/pair_merge.h"
 
 namespace prefixsort {

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
-#include "exchange/range_summary.h"
-#include "exchange/recovery_file.h"
+#include "exchange/owner/range_summary.h"
+#include "exchange/recovery/recovery_file.h"
 
 namespace prefixsort {
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "delta/delta_merge.h"
-#include "exchange/plan.h"
+#include "exchange/planning/plan.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {

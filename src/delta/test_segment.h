@@ -1,6 +1,6 @@
 #pragma once
 
-#include "exchange/range_summary.h"
+#include "exchange/owner/range_summary.h"
 #include "exchange/test_exchange.h"
 
 namespace prefixsort {

@@ -1,7 +1,7 @@
 // Jobs whose tails and whole keys travel as folded CDX lines.
-#include "exchange/parcel.h"
+#include "exchange/planning/training.h"
+#include "exchange/recovery/parcel.h"
 #include "exchange/test_exchange.h"
-#include "exchange/training.h"
 
 namespace prefixsort {
 namespace {

@@ -1,6 +1,6 @@
 // Damaged messages may be refused or give other keys, which the job's digest then finds. They must never
 // crash a node, hang it, or throw anything but Error.
-#include "exchange/rebuild.h"
+#include "exchange/recovery/rebuild.h"
 #include "exchange/test_exchange.h"
 
 namespace prefixsort {

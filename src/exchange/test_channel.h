@@ -3,8 +3,8 @@
 #include <map>
 #include <random>
 
-#include "exchange/origin_slice.h"
-#include "exchange/slice_channel.h"
+#include "exchange/origin/origin_slice.h"
+#include "exchange/owner/slice_channel.h"
 
 namespace prefixsort {
 

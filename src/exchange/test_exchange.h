@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/test_folder.h"
-#include "exchange/range_pull.h"
+#include "exchange/owner/range_pull.h"
 #include "exchange/test_channel.h"
 #include "strings/test_keys.h"
 

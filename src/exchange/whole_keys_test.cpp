@@ -1,6 +1,6 @@
 // Slices that go as whole keys in one round, alone and among slices that cannot pay for that.
+#include "exchange/planning/training.h"
 #include "exchange/test_exchange.h"
-#include "exchange/training.h"
 
 namespace prefixsort {
 namespace {

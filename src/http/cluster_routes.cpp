@@ -1,4 +1,4 @@
-#include "catalog/etcd_client.h"
+#include "catalog/etcd/etcd_client.h"
 #include "client/job_json.h"
 #include "client/jobs.h"
 #include "client/status.h"

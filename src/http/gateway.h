@@ -2,7 +2,7 @@
 
 #include <condition_variable>
 
-#include "catalog/tokens.h"
+#include "catalog/config/tokens.h"
 #include "client/cluster_client.h"
 #include "http/http_server.h"
 #include "http/lookup_statistics.h"

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 #include "http/answer_spool.h"
 #include "http/request_head.h"
 

@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "catalog/reloading.h"
+#include "catalog/config/reloading.h"
 #include "http/http_error.h"
 #include "http/routes.h"
 #include "net/socket.h"

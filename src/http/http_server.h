@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 
 namespace prefixsort {
 

@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "input/glob.h"
-#include "input/late_arrivals.h"
+#include "input/listing/glob.h"
+#include "input/listing/late_arrivals.h"
 #include "input/test_support.h"
 #include "input/typed_list.h"
 

@@ -10,7 +10,7 @@
 
 #include "base/disk_call.h"
 #include "base/error.h"
-#include "input/compression.h"
+#include "input/decoding/compression.h"
 #include "strings/entry.h"
 
 namespace prefixsort {

@@ -4,7 +4,7 @@
 
 #include "base/disk_call.h"
 #include "base/error.h"
-#include "input/compression.h"
+#include "input/decoding/compression.h"
 
 namespace prefixsort {
 

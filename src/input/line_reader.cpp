@@ -9,12 +9,12 @@
 #include "base/error.h"
 #include "base/size.h"
 #include "input/cdx_headers.h"
-#include "input/compression.h"
-#include "input/decoder.h"
+#include "input/decoding/compression.h"
+#include "input/decoding/decoder.h"
+#include "input/decoding/foreign_formats.h"
 #include "input/file_digest.h"
 #include "input/file_source.h"
 #include "input/file_status.h"
-#include "input/foreign_formats.h"
 #include "strings/entry.h"
 
 namespace prefixsort {

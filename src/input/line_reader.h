@@ -10,7 +10,7 @@
 
 #include "base/file.h"
 #include "base/keyed_hash.h"
-#include "input/compression.h"
+#include "input/decoding/compression.h"
 #include "input/input_file.h"
 
 namespace prefixsort {

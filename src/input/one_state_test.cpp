@@ -2,7 +2,7 @@
 
 #include "input/file_digest.h"
 #include "input/file_source.h"
-#include "input/listing.h"
+#include "input/listing/listing.h"
 #include "input/test_support.h"
 #include "input/typed_list.h"
 

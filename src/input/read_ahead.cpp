@@ -15,7 +15,7 @@
 #include "base/disk_call.h"
 #include "base/usage.h"
 #include "base/workers.h"
-#include "input/compression.h"
+#include "input/decoding/compression.h"
 
 namespace prefixsort {
 namespace {

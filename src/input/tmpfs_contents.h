@@ -1,6 +1,6 @@
 #pragma once
 
-#include "input/listing.h"
+#include "input/listing/listing.h"
 
 namespace prefixsort {
 

@@ -1,6 +1,6 @@
 #include "input/typed_list.h"
 
-#include "input/listing.h"
+#include "input/listing/listing.h"
 #include "input/test_support.h"
 
 namespace prefixsort {

@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "job/auditor.h"
-#include "job/scheduler.h"
-#include "job/sourcing.h"
+#include "job/budget/auditor.h"
+#include "job/scheduling/scheduler.h"
+#include "job/scheduling/sourcing.h"
 
 namespace prefixsort {
 

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <ranges>
 
-#include "job/listed_keys.h"
+#include "job/planning/listed_keys.h"
 
 namespace prefixsort {
 

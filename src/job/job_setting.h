@@ -4,12 +4,12 @@
 #include <string>
 #include <vector>
 
-#include "job/base.h"
-#include "job/failed_readers.h"
-#include "job/job_budget.h"
+#include "job/budget/job_budget.h"
 #include "job/job_files.h"
-#include "job/known_files.h"
-#include "job/node_picker.h"
+#include "job/planning/base.h"
+#include "job/planning/known_files.h"
+#include "job/scheduling/failed_readers.h"
+#include "job/scheduling/node_picker.h"
 
 namespace prefixsort {
 

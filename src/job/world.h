@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "catalog/copy_sets.h"
+#include "catalog/config/copy_sets.h"
 #include "net/meter.h"
 #include "protocol/messages.pb.h"
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "leader/env.h"
-#include "leader/hidden_lists.h"
 #include "leader/memory_budget.h"
-#include "leader/node_registry.h"
+#include "leader/nodes/node_registry.h"
 #include "leader/records.h"
+#include "leader/tables/hidden_lists.h"
 
 namespace prefixsort {
 

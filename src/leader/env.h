@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "catalog/cluster_file.h"
-#include "job/sizing.h"
+#include "catalog/config/cluster_file.h"
+#include "job/planning/sizing.h"
 #include "net/network.h"
 
 namespace prefixsort {

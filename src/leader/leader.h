@@ -6,7 +6,7 @@
 
 #include "base/spill_buffer.h"
 #include "base/workers.h"
-#include "catalog/cluster_watch.h"
+#include "catalog/config/cluster_watch.h"
 #include "leader/leader_machine.h"
 
 namespace prefixsort {

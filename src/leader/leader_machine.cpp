@@ -1,8 +1,8 @@
 #include "leader/leader_machine.h"
 
-#include "leader/base_files.h"
-#include "leader/table_changes.h"
-#include "leader/table_views.h"
+#include "leader/planning/base_files.h"
+#include "leader/tables/table_changes.h"
+#include "leader/tables/table_views.h"
 
 namespace prefixsort {
 

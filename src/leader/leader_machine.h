@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "leader/job_queue.h"
-#include "leader/takedowns.h"
+#include "leader/jobs/job_queue.h"
+#include "leader/tables/takedowns.h"
 
 namespace prefixsort {
 

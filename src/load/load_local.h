@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "input/listing.h"
+#include "input/listing/listing.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {

@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "exchange/source_runs.h"
+#include "exchange/origin/source_runs.h"
 #include "format/codec.h"
 
 namespace prefixsort {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "exchange/order.h"
+#include "exchange/recovery/order.h"
 #include "mirror/key_page.h"
 #include "mirror/pager.h"
 

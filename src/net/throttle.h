@@ -12,7 +12,7 @@ namespace prefixsort {
 
 // How many bytes a process may have on their way, over one Throttle's connections: what its link delivers in
 // half a second. More would only wait in the link's queue, and leases and heartbeats behind them. Less would
-// leave it idle while acknowledgements wait behind what the node receives: see exchange/window_size.h.
+// leave it idle while acknowledgements wait behind what the node receives: see exchange/owner/window_size.h.
 // Processes that share a link each take their own share's worth, so the wait does not grow with their number.
 class SendWindow {
  public:

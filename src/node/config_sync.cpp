@@ -1,8 +1,8 @@
 #include "node/config_sync.h"
 
 #include "base/log.h"
-#include "catalog/config_bundle.h"
-#include "catalog/reloading.h"
+#include "catalog/config/config_bundle.h"
+#include "catalog/config/reloading.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {

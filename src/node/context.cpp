@@ -1,6 +1,6 @@
 #include "node/context.h"
 
-#include "catalog/tokens.h"
+#include "catalog/config/tokens.h"
 
 namespace prefixsort {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config/cluster_file.h"
 #include "exchange/packets.h"
-#include "exchange/plan.h"
+#include "exchange/planning/plan.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {

@@ -9,7 +9,7 @@
 #include "base/disk_call.h"
 #include "base/log.h"
 #include "base/usage.h"
-#include "catalog/config_bundle.h"
+#include "catalog/config/config_bundle.h"
 #include "node/config_sync.h"
 #include "protocol/calls.h"
 

@@ -5,8 +5,8 @@
 
 #include "catalog/catalog.h"
 #include "leader/leader.h"
-#include "node/bottleneck.h"
 #include "node/context.h"
+#include "node/origin/bottleneck.h"
 
 namespace prefixsort {
 

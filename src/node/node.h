@@ -2,14 +2,14 @@
 
 #include "base/workers.h"
 #include "client/shared_export.h"
-#include "node/backlog.h"
 #include "node/command_log.h"
 #include "node/config_sync.h"
-#include "node/exporter.h"
-#include "node/loader_witness.h"
 #include "node/membership.h"
-#include "node/slice_server.h"
-#include "node/upload_watch.h"
+#include "node/origin/slice_server.h"
+#include "node/serving/exporter.h"
+#include "node/uploads/backlog.h"
+#include "node/uploads/loader_witness.h"
+#include "node/uploads/upload_watch.h"
 
 namespace prefixsort {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "exchange/plan.h"
+#include "exchange/planning/plan.h"
 #include "node/commander.h"
 #include "node/per_job.h"
 #include "protocol/rpc.h"

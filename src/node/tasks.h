@@ -6,7 +6,7 @@
 #include <mutex>
 #include <span>
 
-#include "exchange/attempt_budget.h"
+#include "exchange/owner/attempt_budget.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {

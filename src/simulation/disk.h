@@ -8,7 +8,7 @@
 
 namespace prefixsort {
 
-// A node's store, of metadata alone. It keeps the rules of node/store.h.
+// A node's store, of metadata alone. It keeps the rules of node/store/store.h.
 class SimulatedDisk {
  public:
   using Files = std::map<FileKey, pb::FileInfo>;

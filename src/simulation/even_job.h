@@ -1,6 +1,6 @@
 #pragma once
 
-#include "exchange/sampling.h"
+#include "exchange/planning/sampling.h"
 #include "simulation/cluster.h"
 
 // One job with a given number of equal ranges, whatever the planner would make of its input.

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "exchange/plan.h"
+#include "exchange/planning/plan.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {

@@ -1,6 +1,6 @@
 // Seeded chains of nights, merges, rollbacks, cancellations and readers on one table, among faults. The real
 // leader plans each night, and every version is compared with what the test knows that it must hold.
-#include "job/tally.h"
+#include "job/budget/tally.h"
 #include "job/versions.h"
 #include "simulation/faults.h"
 #include "simulation/test_seeds.h"

@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "job/tally.h"
+#include "job/budget/tally.h"
 #include "simulation/even_job.h"
 #include "simulation/survival.h"
 

@@ -1,5 +1,5 @@
 // Seeded schedules of faults in one job, under the real leader.
-#include "job/tally.h"
+#include "job/budget/tally.h"
 #include "simulation/even_job.h"
 #include "simulation/faults.h"
 #include "simulation/test_seeds.h"

@@ -228,7 +228,7 @@ pb::Receipt SimulatedNodes::store(NodeId node, const pb::FileName& name, pb::Fil
   return receipt;
 }
 
-// As node/file_service.cpp does it.
+// As node/uploads/file_service.cpp does it.
 pb::Receipt SimulatedNodes::copy(NodeId from, NodeId to, const pb::FileName& name) {
   pb::FileInfo info = open(from, name);
   const pb::FileInfo* parent = nodes_[from].disk.find_parent(info);

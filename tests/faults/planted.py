@@ -16,30 +16,30 @@ SEEDS = "1-6"
 
 # The source file, and the texts to replace in it.
 BUGS = {
-    "skipped-fsync": ("node/store.cpp", {"  file.sync();": ""}),
-    "skipped-folder-fsync": ("node/store.cpp", {"sync_folder(folder_of(name.job()));": ""}),
+    "skipped-fsync": ("node/store/store.cpp", {"  file.sync();": ""}),
+    "skipped-folder-fsync": ("node/store/store.cpp", {"sync_folder(folder_of(name.job()));": ""}),
     "range-counted-twice": (
-        "job/tally.cpp",
+        "job/budget/tally.cpp",
         {"entry.set_parts(metadata.parts());": "entry.set_parts(metadata.parts());"
          "if (range == 1) entry = result.manifest.ranges(0);"},
     ),
     "commit-before-second-copy": (
-        "job/scheduler.cpp",
+        "job/scheduling/scheduler.cpp",
         {"(mirror_first_ ? Safety::kMirrored : Safety::kSpread)": "Safety::kExposed",
          "if (command.target != kNoNode) run.set_recovery_target(command.target);": ""},
     ),
-    "commit-without-asking": ("leader/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
-    "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
-    "removal-is-forgotten": ("leader/table_changes.cpp", {".put_table(name, {})": ""}),
-    "input-is-not-fixed": ("node/fixed_listing.cpp", {"is_as_fixed(now, fixed))": "true)"}),
-    "jobs-overtake": ("leader/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
-    "rollback-acts-twice": ("leader/table_changes.cpp", {"  seen.add_requests(request);": ""}),
+    "commit-without-asking": ("leader/jobs/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
+    "prefix-sum-ignores-boundaries": ("job/budget/tally.cpp", {"lengthen(first, lcp);": ""}),
+    "removal-is-forgotten": ("leader/tables/table_changes.cpp", {".put_table(name, {})": ""}),
+    "input-is-not-fixed": ("node/listing/fixed_listing.cpp", {"is_as_fixed(now, fixed))": "true)"}),
+    "jobs-overtake": ("leader/jobs/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
+    "rollback-acts-twice": ("leader/tables/table_changes.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
     "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"} else if (cut == key.size()) {": "} else {"}),
-    "job-keeps-taken-down-keys": ("leader/job_queue.cpp", {"!takedowns.empty())": "false)"}),
-    "lifted-keys-stay-out": ("leader/base_files.cpp", {"return !std::": "return false && !std::"}),
-    "any-request-is-the-same": ("leader/job_history.cpp", {"!why.empty())": "false)"}),
+    "job-keeps-taken-down-keys": ("leader/jobs/job_queue.cpp", {"!takedowns.empty())": "false)"}),
+    "lifted-keys-stay-out": ("leader/planning/base_files.cpp", {"return !std::": "return false && !std::"}),
+    "any-request-is-the-same": ("leader/jobs/job_history.cpp", {"!why.empty())": "false)"}),
 }  # fmt: skip
 # For those that the seeds' usual keys do not reach.
 CASES = {

@@ -1,0 +1,263 @@
+// Beside the secrets, each as one message of messages.proto:
+//
+//   installed   the ConfigBundle that was last installed; a local cluster uses it only to see a stale edit
+//   pending     the ConfigBundle that is being installed
+//   claim       the highest ConfigClaim that a keeper has granted
+#include "catalog/config/config_bundle.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "catalog/config/tokens.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int kMostAncestors = 256;
+
+// In an order in which no token that stays valid is ever missing.
+std::vector<Path> shared_secrets(const ClusterFile& cluster) {
+  std::vector<Path> paths = {cluster.authority_file(), cluster.key_file(), cluster.certificate_file()};
+  for (const Path& token : {cluster.token_file(), cluster.read_only_token_file()})
+    paths.insert(paths.end(), {token.string() + kOldEnding, token, token.string() + kNextEnding});
+  return paths;
+}
+
+Path record_file(const ClusterFile& cluster) { return cluster.secrets / "installed"; }
+Path pending_file(const ClusterFile& cluster) { return cluster.secrets / "pending"; }
+Path unsent_file(const ClusterFile& cluster) { return cluster.path.string() + ".unsent"; }
+
+template <typename Message>
+std::optional<Message> read_message(const Path& path) {
+  if (!exists(path)) return std::nullopt;
+  Message message;
+  if (!message.ParseFromString(read_file(path)))
+    fail(Fault::kCorrupt, "{} is damaged: delete it, and run `prefixsort cluster sync`", path.string());
+  return message;
+}
+
+void fill(pb::ConfigBundle& bundle, uint64_t revision, const std::string& text, const Secrets& secrets) {
+  std::string all = text;
+  for (const auto& [name, bytes] : secrets) all += fmt::format("{} {} {}", name, bytes.size(), bytes);
+  bundle.set_revision(revision);
+  bundle.set_checksum(checksum(all));
+  bundle.set_cluster_file(text);
+  bundle.mutable_secrets()->insert(secrets.begin(), secrets.end());
+}
+
+void require_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
+  if (!is_intact(bundle)) fail(Fault::kCorrupt, "the sender's cluster file or secrets are damaged");
+  for (const Path& path :
+       {cluster.token_file(), cluster.authority_file(), cluster.key_file(), cluster.certificate_file()})
+    if (!bundle.secrets().contains(path.filename().string()))
+      fail(Fault::kMissing, "the sender has no {}: run this where all the secrets are",
+           path.filename().string());
+}
+
+bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
+  const auto bare = [](const std::string& text) {
+    return text.substr(0, text.find_last_not_of(" \r\n") + 1);
+  };
+  const auto found = record.secrets().find(kTokenName);
+  return found != record.secrets().end() &&
+         (!exists(cluster.token_file()) || bare(read_file(cluster.token_file())) == bare(found->second));
+}
+
+// Whether the cluster file is a later one of the record's cluster, as release 0.6.0 or an editor leaves it.
+bool is_ahead_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
+  return record.revision() < cluster.revision && is_intact(record) && has_token_of(cluster, record);
+}
+
+// The further tokens of a rotation that are on disk, although the record has none of that name.
+std::vector<Path> find_strays(const ClusterFile& cluster, const pb::ConfigBundle& record) {
+  std::vector<Path> paths = shared_secrets(cluster);
+  std::erase_if(paths, [&](const Path& path) {
+    return (path.extension() != kOldEnding && path.extension() != kNextEnding) ||
+           record.secrets().contains(path.filename().string()) || !exists(path);
+  });
+  return paths;
+}
+
+void write_if_changed(const Path& path, const std::string& bytes, unsigned mode = 0600) {
+  if (::access(path.c_str(), R_OK) != 0 || read_file(path) != bytes) write_for_owner(path, bytes, mode);
+}
+
+void write_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
+  if (!exists(cluster.secrets)) {
+    make_folder(cluster.secrets);
+    permissions(cluster.secrets, std::filesystem::perms::owner_all);
+  }
+  for (const Path& path : shared_secrets(cluster)) {
+    const auto found = bundle.secrets().find(path.filename().string());
+    if (found != bundle.secrets().end()) {
+      write_if_changed(path, found->second);
+    } else if (remove(path)) {
+      sync_folder(cluster.secrets);
+    }
+  }
+}
+
+}  // namespace
+
+bool is_intact(const pb::ConfigBundle& bundle) {
+  pb::ConfigBundle again;
+  fill(again, bundle.revision(), bundle.cluster_file(), {bundle.secrets().begin(), bundle.secrets().end()});
+  return again.checksum() == bundle.checksum() && bundle.confirmed() <= bundle.revision();
+}
+
+bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other) {
+  return std::pair(one.confirmed(), one.revision()) > std::pair(other.confirmed(), other.revision());
+}
+
+bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file) {
+  return bundle.cluster_file() == cluster_file ||
+         std::ranges::count(bundle.ancestors(), checksum(cluster_file)) > 0;
+}
+
+pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edited,
+                             const ClusterFile& cluster, const Secrets& secrets) {
+  pb::ConfigBundle next;
+  fill(next, cluster.revision, cluster.text(), secrets);
+  require_secrets(cluster, next);
+  next.set_confirmed(base.confirmed());
+  next.mutable_ancestors()->Add(base.ancestors().end() - std::min(base.ancestors_size(), kMostAncestors),
+                                base.ancestors().end());
+  next.add_ancestors(checksum(base.cluster_file()));
+  if (edited != base.cluster_file()) next.add_ancestors(checksum(edited));
+  return next;
+}
+
+pb::ConfigBundle without_files(pb::ConfigBundle bundle) {
+  bundle.clear_cluster_file();
+  bundle.clear_secrets();
+  bundle.clear_ancestors();
+  return bundle;
+}
+
+ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster_path.parent_path())) {
+  cluster_.path = cluster_path;
+  read();
+  if (const auto pending = read_message<pb::ConfigBundle>(pending_file(cluster_))) {
+    if (is_intact(*pending) && (pending->revision() >= cluster_.revision || outranks(*pending, bundle_)))
+      unpack(*pending);
+    remove(pending_file(cluster_));
+  }
+  if (!strays_.empty()) {
+    for (const Path& path : strays_) remove(path);
+    read();
+  }
+  // As when an editor has saved what it had opened before the last change came.
+  if (cluster_.revision < bundle_.revision()) install(pb::ConfigBundle(bundle_));
+}
+
+void ConfigFolder::read() {
+  text_ = read_file(cluster_.path);
+  cluster_ = ClusterFile::parse(cluster_.path, text_);
+  auto record = read_message<pb::ConfigBundle>(record_file(cluster_));
+  if (cluster_.local && record && record->revision() <= cluster_.revision) record.reset();
+  // A later file, or another cluster's, may have been copied here without a record.
+  has_record_ = record && record->revision() >= cluster_.revision && has_token_of(cluster_, *record) &&
+                is_intact(*record) &&
+                ClusterFile::parse(cluster_.path, record->cluster_file()).revision == record->revision();
+  const bool is_new = record && record->cluster_file().empty() && cluster_.revision <= 1;
+  is_as_created_ = is_new && includes(*record, text_);
+  const bool is_ahead = record && is_ahead_of(cluster_, *record);
+  before_unrecorded_edit_.reset();
+  if (is_ahead || (is_new && !is_as_created_)) before_unrecorded_edit_ = record->cluster_file();
+  strays_ = has_record_ || is_new || is_ahead ? find_strays(cluster_, *record) : std::vector<Path>();
+  bundle_.Clear();
+  if (has_record_) return bundle_.Swap(&*record);
+  Secrets secrets;
+  for (const Path& path : shared_secrets(cluster_))
+    if (exists(path)) secrets[path.filename()] = read_file(path);
+  fill(bundle_, cluster_.revision, text_, secrets);
+}
+
+std::optional<Path> ConfigFolder::find_edited_secret() const {
+  for (const Path& path : shared_secrets(cluster_)) {
+    const auto found = bundle_.secrets().find(path.filename().string());
+    if (path == cluster_.token_file()) continue;  // the nodes judge that one
+    if (found != bundle_.secrets().end() && exists(path) && read_file(path) != found->second) return path;
+  }
+  return std::nullopt;
+}
+
+void ConfigFolder::install(const pb::ConfigBundle& bundle) {
+  require_secrets(ClusterFile::parse(cluster_.path, bundle.cluster_file()), bundle);
+  if ((before_unrecorded_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
+  const Path pending = pending_file(cluster_);
+  write_for_owner(pending, bundle.SerializeAsString());
+  unpack(bundle);
+  remove(pending);
+  sync_folder(pending.parent_path());
+}
+
+void ConfigFolder::unpack(const pb::ConfigBundle& bundle) {
+  const ClusterFile next = ClusterFile::parse(cluster_.path, bundle.cluster_file());
+  write_secrets(next, bundle);
+  write_for_owner(record_file(next), bundle.SerializeAsString());
+  write_if_changed(next.path, bundle.cluster_file(), 0644);
+  read();
+}
+
+void ConfigFolder::install_under_edit(const pb::ConfigBundle& bundle) {
+  require_secrets(cluster_, bundle);
+  write_secrets(cluster_, bundle);
+  if (cluster_.local || (has_record_ && !outranks(bundle, bundle_))) return;
+  write_for_owner(record_file(cluster_), bundle.SerializeAsString());
+  read();
+}
+
+void ConfigFolder::set_edit_aside() const { write_for_owner(unsent_file(cluster_), text_, 0644); }
+
+std::optional<Path> ConfigFolder::take_unsent_edit() const {
+  if (!exists(unsent_file(cluster_))) return std::nullopt;
+  Path kept = cluster_.path.string() + ".rejected";
+  publish_file(unsent_file(cluster_), kept);
+  return kept;
+}
+
+pb::ConfigClaim ConfigFolder::claim(const pb::ConfigClaim& wanted) const {
+  const Path path = cluster_.secrets / "claim";
+  pb::ConfigClaim granted = read_message<pb::ConfigClaim>(path).value_or(pb::ConfigClaim());
+  if (wanted.revision() <= granted.revision()) return granted;
+  write_for_owner(path, wanted.SerializeAsString());
+  return wanted;
+}
+
+void record_creation(const ClusterFile& cluster) {
+  pb::ConfigBundle record;
+  record.add_ancestors(checksum(read_file(cluster.path)));
+  write_for_owner(record_file(cluster), record.SerializeAsString());
+}
+
+std::vector<Path> bundle_files(const ClusterFile& cluster) { return {cluster.path, record_file(cluster)}; }
+
+bool finish_install(const ClusterFile& cluster) {
+  if (::access(pending_file(cluster).c_str(), R_OK) != 0) return false;
+  const ConfigFolder folder(cluster.path);
+  return true;
+}
+
+void sync_config(const ClusterFile& cluster) {
+  const Path folder = cluster.path.parent_path();
+  std::vector<Path> paths = shared_secrets(cluster);
+  paths.insert(paths.end(),
+               {record_file(cluster), cluster.path, cluster.secrets, folder, folder.parent_path()});
+  for (const Path& path : paths)
+    if (::access(path.c_str(), R_OK) == 0) File::open(path).sync();
+}
+
+void check_secrets(const ClusterFile& cluster) {
+  for (const Path& path : shared_secrets(cluster))
+    if (::access(path.c_str(), R_OK) != 0 && errno != ENOENT)
+      fail(Fault::kFailed, "cannot read {}: {}; give the cluster's folder to the account that runs the node",
+           path.string(), describe_errno(errno));
+  watch_tokens(cluster.token_file());
+  watch_tokens(cluster.read_only_token_file(), false);
+}
+
+}  // namespace prefixsort

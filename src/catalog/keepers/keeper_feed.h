@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+
+#include "catalog/keepers/recovery.h"
+
+namespace prefixsort {
+
+// Keeps every keeper level with etcd during one term, on a thread a keeper. One that has missed more
+// than the last few writes, or comes back empty or old, is sent the whole catalogue. Ends the lease if a
+// keeper knows a later leader, or if a quorum stays out of reach.
+class KeeperFeed {
+ public:
+  KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, const Recovered& start);
+  ~KeeperFeed();  // ends the lease
+
+  // Passes on the write that etcd has just ordered.
+  void add(Stamp stamp, const RecordMap& changes, Charge charge);
+  // Returns once a quorum has synced the last write. Throws kStale.
+  void await_quorum();
+  // Returns once no snapshot of one keeper could hide this write, which a quorum has. Throws kStale.
+  void await_watchers(Stamp write, const keeper::Config& config);
+  // Asks the keepers afresh, and throws kDisk if too few have room for a write of this size.
+  void require_room(uint64_t bytes);
+  // Makes this the config of the writes to come.
+  void set_config(keeper::Config config);
+  // These nodes are kept level too, though they are not keepers yet.
+  void set_learners(NodeSet learners);
+  // Waits a moment for news of the keepers, and then tells how they are.
+  KeeperHealth await_health();
+  void wake() { changed_.notify_all(); }
+
+ private:
+  struct Write {
+    Stamp previous;
+    std::shared_ptr<const keeper::Request> request;
+    size_t size_bytes = 0;
+  };
+  struct Follower {
+    std::optional<Stamp> stamp;  // only if it answers, and is sound
+    bool answers = true;
+    int64_t progress_ms = 0;
+    uint64_t incarnation = 0;
+    uint64_t room_bytes = 0;
+    uint64_t room_checks_seen = 0;  // as `failures_seen`
+    bool verified = false;
+    std::chrono::milliseconds verify_gap{};  // grows while the keeper's watch is broken
+    bool failed = false;
+    uint64_t failures_seen = 0;  // `failures_` when the last call that it answered was sent
+    std::jthread thread{};
+  };
+
+  void start_followers();
+  void follow(NodeId keeper);
+  void note_failure(NodeId keeper, const std::exception& error);
+  void step(NodeId keeper, bool& known);
+  keeper::Request new_request() const;
+  keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {});
+  void send_everything(NodeId keeper);
+  void note_progress(NodeId keeper);
+  void check_quorum_in_reach();
+  NodeSet followers_where(const std::function<bool(const Follower&)>& holds) const;
+
+  const KeeperGroup& group_;
+  EtcdAccess& access_;
+  Lease& lease_;
+  const uint64_t epoch_;
+  const Founding founding_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Stamp head_;
+  Charge charge_;  // of the last write, until that is confirmed
+  std::deque<Write> recent_;
+  size_t recent_bytes_ = 0;
+  keeper::Config config_;
+  Stamp known_;         // the last write that `await_watchers` has passed
+  Stamp config_after_;  // the last write before the config's
+  NodeSet learners_;
+  NodeSet fed_;            // the config's members and the learners
+  uint64_t failures_ = 0;  // how often a keeper has begun to fail
+  uint64_t room_checks_ = 0;
+  std::map<NodeId, Follower> followers_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+
+#include "base/file.h"
+#include "catalog/keepers/keeper_messages.h"
+
+namespace prefixsort {
+
+// A file of changes to the catalogue. Only its length, last stamp and config are held in memory.
+class RecordLog {
+ public:
+  static RecordLog create(const Path& path);
+  // Reads the file through. Throws kMissing.
+  static RecordLog open(const Path& path);
+  // The records in the bytes of a whole log. Throws kCorrupt unless they end at `expected`.
+  static RecordMap replay(std::string_view bytes, Stamp expected);
+
+  Stamp stamp() const { return stamp_; }
+  const std::string& config() const { return config_; }
+  uint64_t size_bytes() const { return size_bytes_; }
+  // False if the file is a copy, or is damaged anywhere but in a last, unfinished append.
+  bool is_intact() const { return intact_; }
+
+  // Reads the file that now has its path through. Throws unless that is this log, whole.
+  void check() const;
+  void append(const keeper::Entry& entry);
+  void sync() const { file_.sync(); }
+  std::string read(uint64_t offset, size_t most_bytes) const;
+  // Appends to `out` only the values that are still current.
+  void copy_live_records(RecordLog& out) const;
+
+ private:
+  void note(const keeper::Entry& entry);
+  void for_each_entry(const std::function<void(keeper::Entry&)>& visit) const;
+
+  File file_;
+  uint64_t size_bytes_ = 0;
+  Stamp stamp_;
+  std::string config_;
+  bool intact_ = true;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "catalog/etcd/etcd_store.h"
+#include "catalog/founding.h"
+#include "catalog/keepers/keeper_group.h"
+
+namespace prefixsort {
+
+struct Recovered {
+  RecordMap records{};  // without the config
+  Stamp previous;       // the newest state that was found
+  Stamp head{};         // the same records under the new leader's epoch
+  keeper::Config config;
+  RecordMap changes{};  // from `previous` to `head`: the config, if that is new
+};
+
+// A new leader's first act: fences the keepers, finds the newest state among them and etcd, and leaves
+// it in etcd under a new epoch. Throws kUnreachable if too few keepers answer. A catalogue
+// that does not name its keepers yet has those of the cluster file. `own` is the founding of this node's
+// folder.
+Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own);
+
+}  // namespace prefixsort

@@ -1,0 +1,206 @@
+#include "exchange/origin/origin_slice.h"
+
+#include "strings/lcp.h"
+
+namespace prefixsort {
+namespace {
+
+[[gnu::always_inline]] inline void end_with_count(PacketWriter& out, uint64_t count) {
+  if (count > 1) out.add_number(count);
+  out.end_record(count > 1);
+}
+
+template <typename Text = Padded>
+[[gnu::always_inline]] inline void add_whole_key(PacketWriter& out, const Entry& entry, size_t known,
+                                                 bool fold_cdx) {
+  out.add_number(known);
+  out.add_piece(Text(entry.key), known, fold_cdx);
+  end_with_count(out, entry.count);
+}
+
+}  // namespace
+
+OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_bytes, bool local)
+    : packing_(std::move(packing)),
+      packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)),
+      local_(local),
+      scratch_(budget) {
+  if (local) packing_.codec = Codec::kNone;
+}
+
+void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
+                       std::string_view secret, const Preface& preface) {
+  if (request.step() == pb::SliceRequest::HEADS) return open_heads(runs, bounds);
+  if (request.step() == pb::SliceRequest::FINGERPRINTS &&
+      fingerprinted_.emplace(scratch_).open({runs, bounds}, {secret, request.modulus(), request.most_keys()},
+                                            reply_)) {
+    reply_.seal();
+    reply_reader_.emplace(reply_);
+    return;
+  }
+  fingerprinted_.reset();
+  const bool rebuilds = request.step() == pb::SliceRequest::WHOLE;
+  if (rebuilds) packing_ = {packing_.codec};  // a rebuild may outlive the job's plan
+  // Its keys are no sorting bytes, and the owner of an update has paid beforehand.
+  try_whole_keys(runs, bounds, rebuilds ? std::string_view() : bounds.from, true, preface);
+}
+
+PacketWriter OriginSlice::start_reply() {
+  reply_.clear();
+  reply_reader_.emplace(reply_);
+  return {reply_, packet_bytes_, packing_.codec, packing_.model.get()};
+}
+
+// What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
+bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before,
+                                 bool is_paid, const Preface& preface) {
+  PacketWriter out = start_reply();
+  if (preface) preface(out);
+  SliceBudget slice_budget;
+  if (packing_.codec == Codec::kNone && !is_paid)
+    out.pack_only_to_pay([&](uint64_t cost_bytes) { return slice_budget.covers(cost_bytes); });
+  SliceCursor cursor(runs, bounds);
+  bool more = cursor.next();
+  for (size_t known = more ? common_prefix(cursor.entry().key, before) : 0; more;) {
+    const Entry entry = cursor.entry();
+    add_whole_key(out, entry, known, packing_.fold_cdx);
+    more = cursor.next();
+    known = more ? cursor.entry().lcp : 0;
+    slice_budget.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
+                                                              std::max<size_t>(entry.lcp, known)));
+  }
+  out.finish();
+  return whole_keys_ = last_step_ = is_paid || slice_budget.covers(out.cost_bytes());
+}
+
+void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
+  if (packing_.whole_keys && try_whole_keys(runs, bounds, bounds.from, local_)) return;
+  if (packing_.long_heads) {
+    if (!local_) packing_.codec = Codec::kSmall;  // or they would not be paid for
+    write_heads(runs, bounds, true);
+    if (local_ || slice_budget_.covers(spent_bytes_)) return;
+    slice_budget_ = {};
+    unsent_.clear();
+  }
+  write_heads(runs, bounds, false);
+}
+
+// Long heads, like whole keys, are packed first and held to the budget afterwards.
+void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads) {
+  PacketWriter out = start_reply();
+  SliceCursor cursor(runs, bounds);
+  HeadWish wishes;
+  bool more = cursor.next();
+  last_step_ = !more;
+  for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
+    const Entry entry = cursor.entry();
+    // Folding needs the whole key.
+    Unsent key{.count = entry.count, .sent = known, .start = packing_.fold_cdx || long_heads ? 0 : known};
+    const Padded text = Padded(entry.key).from(key.start);
+    char* const kept = unsent_.texts.extend(text.size());
+    copy_text(text, kept);
+    key.text = {kept, text.size()};
+    more = cursor.next();
+    const size_t next_lcp = more ? cursor.entry().lcp : 0;
+    key.proven = distinguishing_prefix(entry.key.size(), key.count, std::max<size_t>(entry.lcp, next_lcp));
+    const size_t wish = wishes.next(key.proven - std::min(key.proven, known));
+    size_t head_bytes =
+        slice_budget_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes());
+    if (long_heads) head_bytes = std::max(known + head_bytes, capture_name_bytes(key.text)) - known;
+    const std::string_view head = key.rest().substr(0, head_bytes);
+    key.sent += head.size();
+    out.add_number(std::exchange(known, next_lcp));
+    out.add_text(Padded(head));
+    out.end_record(key.rest().empty());
+    key.write(unsent_.numbers);
+  }
+  unsent_.seal();
+  out.finish();
+  spent_bytes_ = out.cost_bytes();
+}
+
+void OriginSlice::answer_about_fingerprints() {
+  asks_.seal();
+  PacketWriter out = start_reply();
+  const auto add_word = [&](uint64_t word) {
+    out.add_number(word);
+    out.end_record(false);
+  };
+  fingerprinted_->answer(asks_, add_word, [&](const Entry& key) {
+    add_whole_key<std::string_view>(out, key, key.lcp, packing_.fold_cdx);
+  });
+  out.finish();
+  asks_.clear();
+}
+
+void OriginSlice::extend_heads() {
+  asks_.seal();
+  uint64_t asks_left = 0;
+  for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
+  PacketWriter out = start_reply();
+  SpillBuffer numbers(scratch_);
+  UnsentReader keys(unsent_);
+  // Each ask is the number of keys to pass over before the one that is tied.
+  for (PacketReader asks(asks_, nullptr); asks.next();) {
+    for (uint64_t left = asks.number(); left > 0 && keys.more(); --left) keys.next().write(numbers);
+    const Unsent key = keys.more() ? keys.next() : Unsent{};
+    if (key.rest().empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
+    // A CDX line's timestamp settles nearly all ties, and a head that went on would spoil the folding.
+    const size_t name_bytes = packing_.fold_cdx ? capture_name_bytes(key.text) : 0;
+    const size_t useful_bytes =
+        name_bytes > key.sent ? std::max(name_bytes - key.sent, least_growth_bytes(key.sent)) : SIZE_MAX;
+    const size_t growth = slice_budget_.next_head(key.rest().substr(0, useful_bytes), key.sent, key.proven,
+                                                  asks_left--, spent_bytes_ + out.cost_bytes());
+    out.add_text(key.rest().substr(0, growth));
+    out.end_record(growth == key.rest().size());
+    Unsent{key.count, key.sent + growth, key.sent + 1, key.start, key.text}.write(numbers);
+  }
+  while (keys.more()) keys.next().write(numbers);
+  numbers.seal();
+  unsent_.numbers = std::move(numbers);
+  asks_.clear();
+  out.finish();
+  spent_bytes_ += out.cost_bytes();
+}
+
+void OriginSlice::send_tails() {
+  PacketWriter out = start_reply();
+  for (UnsentReader keys(unsent_); keys.more();) {
+    const Unsent key = keys.next();
+    if (!key.rest().empty()) out.add_piece(Padded(key.text), key.sent - key.start, packing_.fold_cdx);
+    end_with_count(out, key.count);
+  }
+  out.finish();
+  unsent_.clear();
+  last_step_ = true;
+}
+
+pb::SliceReply OriginSlice::answer(const pb::SliceRequest& request) {
+  const auto step = request.step();
+  const bool asks = step == pb::SliceRequest::ASKS || step == pb::SliceRequest::MORE;
+  if (last_step_ && (asks || step == pb::SliceRequest::TAILS)) {
+    fail(Fault::kCorrupt, "an owner asked for more after the tails");
+  }
+  if (asks) {
+    asks_.add_text(request.asks());
+    spent_bytes_ +=
+        step == pb::SliceRequest::ASKS ? call_cost_bytes(request.asks().size()) : request.asks().size();
+  }
+  if (step == pb::SliceRequest::MORE) fingerprinted_ ? answer_about_fingerprints() : extend_heads();
+  if (step == pb::SliceRequest::TAILS) send_tails();
+
+  pb::SliceReply reply;
+  if (step == pb::SliceRequest::ASKS || !reply_reader_) return reply;
+  if (reply_reader_->more()) reply.set_packet(std::string(reply_reader_->fields().sized()));
+  reply.set_whole(whole_keys_);
+  // An origin may be in mid-reply to every owner at once, so it holds nothing between their calls.
+  reply_reader_->drop_used_chunk();
+  reply.set_more(!reply_reader_->at_end());
+  if (!reply.more()) {
+    reply_reader_.reset();
+    reply_.clear();
+  }
+  return reply;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,209 @@
+#include "exchange/owner/puller.h"
+
+#include "base/checksum.h"
+#include "base/clock.h"
+#include "exchange/packets.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+namespace {
+
+// A cut that ends sooner costs only what it costs TCP.
+constexpr int64_t kBriefCutMs = 8000;
+
+}  // namespace
+
+Puller::Update::Update(Puller& puller) : puller_(puller) {
+  const auto lock = puller_.lock();
+  compute();
+}
+
+Puller::Update::~Update() {
+  const auto lock = puller_.lock();
+  wait();
+}
+
+void Puller::Update::compute() { puller_.computing_ += std::exchange(computes_, true) ? 0 : 1; }
+
+void Puller::Update::hold_back(Pull& pull) const {
+  if (computes_) pull.held_until_ms_ = steady_ms() + kMostHeldMs;
+}
+
+// While updates keep getting ready, none is stuck, and the wait starts anew.
+void Puller::Update::wait() {
+  if (!std::exchange(computes_, false)) return;
+  const bool cores_are_busy = --puller_.computing_ >= puller_.cores_;
+  const int64_t now_ms = steady_ms();
+  for (Pull* pull : puller_.pulls_) {
+    if (is_held(*pull, now_ms)) pull->held_until_ms_ = cores_are_busy ? now_ms + kMostHeldMs : 0;
+  }
+  puller_.pump();
+}
+
+bool Puller::links_are_busy() {
+  const std::lock_guard lock(mutex_);
+  return window_.links_are_busy();
+}
+
+// Each node has its own order of origins, so that owners neither start at the same one nor travel in convoy.
+uint64_t Puller::place_of(NodeId origin) const {
+  return (checksum({}, (uint64_t{self_} << 32) | origin) << 32) | origin;
+}
+
+void Puller::ask(Pull& pull, size_t position, NodeId origin, int kind) {
+  const int64_t now_ms = steady_ms();
+  origins_.resize(std::max<size_t>(origins_.size(), origin + 1));
+  pull.queue_[{place_of(origin), position}] = kind;
+  if (origin == self_ && origins_[origin].due_ms <= now_ms) start(pull, position, origin, now_ms);
+}
+
+void Puller::leave(Pull& pull) {
+  for (Call& call : calls_) {
+    for (Call::Part& part : call.parts) {
+      if (part.pull == &pull) std::exchange(part.pull, nullptr)->settle(part.position, {.lost = true});
+    }
+  }
+  pulls_.remove(&pull);
+}
+
+bool Puller::has_room() const { return prompt_calls_ < most_calls_ && expected_bytes_ < window_.bytes(); }
+
+void Puller::free_room(Call& call) {
+  if (!std::exchange(call.prompt, false)) return;
+  --origins_[call.origin].prompt_calls;
+  --prompt_calls_;
+  expected_bytes_ -= call.expected_bytes;
+}
+
+void Puller::mark_late(int64_t now_ms) {
+  for (Call& call : calls_) {
+    if (now_ms - call.started_ms <= WindowSize::kLateMs) return;
+    if (now_ms - call.started_ms > window_.lapse_ms()) free_room(call);
+    if (call.origin == self_ || call.relay != kNoNode) continue;
+    Origin& origin = origins_[call.origin];
+    if (!std::exchange(call.late, true)) ++origin.late_calls;
+    origin.detoured = network_.relay_for(call.origin) != kNoNode;
+    for (Call::Part& part : call.parts) {
+      if (origin.detoured && part.pull != nullptr && part.pull->gives_up(part.position))
+        std::exchange(part.pull, nullptr)->settle(part.position, {.lost = true});
+    }
+  }
+}
+
+void Puller::pump() {
+  const int64_t now_ms = steady_ms();
+  if (now_ms - marked_ms_ > WindowSize::kLateMs / 16) mark_late(marked_ms_ = now_ms);
+  while (has_room() && start_next(now_ms)) {
+  }
+}
+
+// Calls that pile up at one origin leave the links of the others idle, so those with the fewest go first.
+bool Puller::start_next(int64_t now_ms) {
+  for (unsigned level = 0, next = 0; next != UINT_MAX; level = next) {
+    next = UINT_MAX;
+    for (Pull* pull : pulls_) {
+      if (!pull->has_room() || is_held(*pull, now_ms)) continue;
+      for (const auto [key, kind] : pull->queue_) {
+        const auto origin = static_cast<NodeId>(key.first);
+        const Origin& state = origins_[origin];
+        if (state.due_ms > now_ms || (state.late_calls > 0 && !state.detoured)) continue;
+        if (state.prompt_calls > level) next = std::min(next, state.prompt_calls);
+        if (state.prompt_calls == level && start(*pull, key.second, origin, now_ms)) return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) {
+  Origin& state = origins_[origin];
+  const bool local = origin == self_;
+  Call call{.origin = origin, .relay = network_.relay_for(origin), .started_ms = now_ms, .prompt = !local};
+  const bool relayed = call.relay != kNoNode;
+  if (!relayed || state.relayed_since_ms == 0) state.relayed_since_ms = relayed ? now_ms : 0;
+  if (!relayed && state.late_calls > 0) return false;
+
+  pb::Request request;
+  pb::SliceCall& slices = *request.mutable_slices();
+  const Charge charge = first.charge_of(position);
+  const auto add = [&](Pull& pull, size_t at) {
+    const auto queued = pull.queue_.find({place_of(origin), at});
+    const int kind = queued->second;
+    const double expected_bytes = window_.expected_bytes(kind);
+    const bool rides = !call.parts.empty();
+    const Charge its = pull.charge_of(at);
+    if (rides && (call.expected_bytes + expected_bytes > static_cast<double>(credit_bytes_) ||
+                  its.job != charge.job || its.tag() != charge.tag()))
+      return;
+    const Way way{relayed, now_ms - state.relayed_since_ms < kBriefCutMs, rides,
+                  static_cast<size_t>(expected_bytes), window_.piece_bytes()};
+    if (!pull.pay(at, way, slices)) return;
+    call.parts.push_back({&pull, at, kind, slices.slices().rbegin()->ByteSizeLong()});
+    call.expected_bytes += expected_bytes;
+    pull.queue_.erase(queued);
+  };
+  add(first, position);
+  if (call.parts.empty()) return false;
+  for (Pull* pull : pulls_) {
+    const auto next = pull->queue_.lower_bound({place_of(origin), 0});
+    if (!local && next != pull->queue_.end() && next->first.first == place_of(origin) && pull->has_room())
+      add(*pull, next->first.second);
+  }
+  if (call.parts.size() > 1) slices.set_credit_bytes(static_cast<uint32_t>(credit_bytes_));
+
+  if (call.prompt) {
+    ++state.prompt_calls;
+    ++prompt_calls_;
+    expected_bytes_ += call.expected_bytes;
+  }
+  const auto open = calls_.insert(calls_.end(), std::move(call));
+  network_.call(origin, request.SerializeAsString(), {charge, 0, Lane::kMain, open->relay},
+                [this, open](const Reply& reply) { finish(open, reply); });
+  return true;
+}
+
+void Puller::finish(Calls::iterator call, const Reply& reply) {
+  pb::SliceReplies replies;
+  std::optional<Error> error = reply.error;
+  if (!error && !replies.ParseFromString(reply.body))
+    error.emplace(Fault::kCorrupt, "cannot parse an origin's reply");
+  const int64_t now_ms = steady_ms();
+  const std::lock_guard lock(mutex_);
+  Origin& origin = origins_[call->origin];
+  const bool timed = call->origin != self_ && !error;
+  // One slow origin must not pass for a slow link.
+  if (timed && (std::exchange(last_origin_, call->origin) != call->origin || !call->late))
+    window_.note_call({reply.body.size(), now_ms - call->started_ms, replies.held_ms(), reply.round_trip_ms},
+                      now_ms);
+  free_room(*call);
+  if (call->late) --origin.late_calls;
+  bool failed = error.has_value();
+
+  // The first request bears the call's framing.
+  uint64_t wire_bytes = reply.request_wire_bytes + reply.reply_wire_bytes;
+  for (int at = static_cast<int>(call->parts.size()) - 1; at >= 0; --at) {
+    const Call::Part& part = call->parts[at];
+    Result result{.reply = !error && at < replies.slices_size() ? replies.mutable_slices(at) : nullptr,
+                  .error = error,
+                  .outage = reply.outage,
+                  .answered = reply.from.node != kNoNode,
+                  .lost = reply.from.node == kNoNode && reply.request_wire_bytes > 0,
+                  .fenced = replies.fenced()};
+    const size_t reply_bytes = result.reply != nullptr ? result.reply->ByteSizeLong() : 0;
+    result.wire_bytes = at == 0 ? wire_bytes : std::min(wire_bytes, part.request_bytes + reply_bytes);
+    wire_bytes -= result.wire_bytes;
+    if (result.reply != nullptr && result.reply->fault() != 0) {
+      result.error.emplace(static_cast<Fault>(result.reply->fault()), result.reply->error());
+      failed = true;
+    } else if (result.reply != nullptr && timed && !result.reply->again()) {
+      window_.note_reply(part.kind, reply_bytes + result.reply->bytes_left());
+    }
+    if (part.pull != nullptr) part.pull->settle(part.position, result);
+  }
+  origin.failures = failed ? origin.failures + 1 : 0;
+  origin.due_ms = origin.failures > 1 ? now_ms + jittered(int64_t{25} << std::min(origin.failures, 6U)) : 0;
+  calls_.erase(call);
+  pump();
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "exchange/owner/attempt_budget.h"
+#include "exchange/owner/window_size.h"
+#include "net/network.h"
+
+namespace prefixsort {
+
+// Makes all of a node's calls for slices, over all its ranges. Thread-safe, and must outlive its calls.
+//
+// - One window limits the bytes that it has asked for. Left to TCP, a dozen origins answer at once, overflow
+//   the queue in front of the link, and a third of all bytes is sent twice.
+// - The oldest range goes first, and later ones fill what it leaves. So a range that waits costs the
+//   link nothing.
+// - An origin that is late gets no further call until it has answered, and one that fails gets a rest.
+// - Small requests to one origin share a call, whichever ranges they are for. An update's requests are all
+//   small, so they wait for those of the other updates while these keep the cores busy.
+class Puller {
+ public:
+  // How a request is about to travel.
+  struct Way {
+    bool relayed = false;
+    bool may_heal = false;  // the link that it goes round has not been dead for long
+    bool rides = false;     // behind another request, so the origin may leave it unanswered
+    size_t expected_bytes = 0;
+    size_t most_bytes = 0;
+  };
+  // With neither a reply nor an error, the origin has left it for later.
+  struct Result {
+    pb::SliceReply* reply = nullptr;
+    std::optional<Error> error;
+    Outage outage = Outage::kNone;
+    bool answered = false;  // by the origin, if only with an error
+    bool lost = false;      // the request has left, and a reply may have too
+    bool fenced = false;
+    uint64_t wire_bytes = 0;
+  };
+
+  // One attempt's requests, at most one for each position at a time. The puller's mutex is held in all of
+  // these.
+  class Pull {
+   public:
+    virtual ~Pull() = default;
+    virtual bool has_room() const = 0;  // for more replies
+    virtual Charge charge_of(size_t position) const = 0;
+    // Pays for the request and adds it to the call, unless it must wait.
+    virtual bool pay(size_t position, const Way& way, pb::SliceCall& call) = 0;
+    virtual void settle(size_t position, const Result& result) = 0;
+    // The request's link is dead, but another way is open. Whether to settle it as lost.
+    virtual bool gives_up(size_t position) = 0;
+
+   private:
+    friend class Puller;
+    std::map<std::pair<uint64_t, size_t>, int> queue_;  // the kinds, by the origin's place and the position
+    int64_t held_until_ms_ = 0;                         // before that, its requests go only with others
+  };
+
+  // An update of a range, which by turns computes and waits for replies. At first it computes.
+  class Update {
+   public:
+    explicit Update(Puller& puller);
+    Update(const Update&) = delete;
+    Update& operator=(const Update&) = delete;
+    ~Update();
+
+    // These need the lock.
+    void compute();
+    void hold_back(Pull& pull) const;  // the requests that it makes while it computes
+    void wait();
+
+   private:
+    Puller& puller_;
+    bool computes_ = false;
+  };
+  static constexpr int64_t kMostHeldMs = 4 * WindowSize::kLateMs;
+
+  Puller(Network& network, NodeId self, size_t most_calls, size_t credit_bytes, unsigned cores)
+      : network_(network), self_(self), most_calls_(most_calls), credit_bytes_(credit_bytes), cores_(cores) {}
+
+  std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
+  bool links_are_busy();
+
+  // These need the lock.
+  void join(Pull& pull) { pulls_.push_back(&pull); }
+  void leave(Pull& pull);                                          // its open requests are settled as lost
+  void ask(Pull& pull, size_t position, NodeId origin, int kind);  // the kind is as for WindowSize
+  // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
+  void pump();
+  bool has_room() const;
+  static bool is_held(const Pull& pull, int64_t now_ms) { return now_ms < pull.held_until_ms_; }
+
+ private:
+  struct Origin {
+    unsigned prompt_calls = 0;
+    unsigned late_calls = 0;  // direct ones
+    bool detoured = false;    // at the last look, there was a way round those
+    unsigned failures = 0;
+    int64_t due_ms = 0;
+    int64_t relayed_since_ms = 0;
+  };
+  struct Call {
+    struct Part {
+      Pull* pull;  // null once it is settled
+      size_t position;
+      int kind;
+      size_t request_bytes;
+    };
+    NodeId origin = kNoNode;
+    NodeId relay = kNoNode;
+    int64_t started_ms = 0;
+    double expected_bytes = 0;
+    bool prompt = false;  // so it takes room in the window
+    bool late = false;
+    std::vector<Part> parts;
+  };
+  using Calls = std::list<Call>;
+
+  uint64_t place_of(NodeId origin) const;  // ends in the origin
+  void mark_late(int64_t now_ms);
+  void free_room(Call& call);
+  bool start_next(int64_t now_ms);
+  bool start(Pull& first, size_t position, NodeId origin, int64_t now_ms);
+  void finish(Calls::iterator call, const Reply& reply);
+
+  Network& network_;
+  const NodeId self_;
+  const size_t most_calls_;
+  const size_t credit_bytes_;  // of a call's reply, but for its last packet
+  const unsigned cores_;
+  std::mutex mutex_;
+  unsigned computing_ = 0;       // updates
+  std::list<Pull*> pulls_;       // oldest first
+  std::vector<Origin> origins_;  // by node
+  Calls calls_;
+  size_t prompt_calls_ = 0;
+  double expected_bytes_ = 0;  // of those
+  int64_t marked_ms_ = 0;
+  NodeId last_origin_ = kNoNode;  // to answer
+  WindowSize window_;
+};
+
+}  // namespace prefixsort

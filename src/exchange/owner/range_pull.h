@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "exchange/owner/owner_slice.h"
+#include "exchange/owner/segment_writer.h"
+#include "exchange/owner/slice_channel.h"
+#include "exchange/planning/plan.h"
+
+namespace prefixsort {
+
+// An owner's work on one range: it orders the keys by their heads alone, and only then fetches the tails.
+// If every slice came as whole keys, one merge does it all. All of it runs on spill buffers, so a range may
+// be of any size.
+class RangePull {
+ public:
+  // `borrow` is called at most once, if the range would crowd the budget and waits for no origin any more.
+  RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
+            std::function<MemoryLoan()> borrow = {});
+
+  // Fetches heads, and more of the tied ones, until the order is final.
+  void settle_order(const Bounds& bounds);
+  unsigned tie_rounds() const { return orders_.empty() ? 0 : static_cast<unsigned>(orders_.size()) - 1; }
+  size_t whole_slices() const { return whole_slices_; }
+  // Fetches the tails, and hands over the keys in the settled order.
+  void merge(SegmentWriter& out);
+
+ private:
+  void merge_open_heads();
+
+  SliceChannel& channel_;
+  Scratch scratch_;
+  std::function<MemoryLoan()> borrow_;
+  Packing packing_;
+  std::deque<OwnerSlice> slices_;
+  std::vector<size_t> positions_;  // of the slices whose origins have more to send
+  size_t whole_slices_ = 0;
+  // For each round, for each head that was open, in order: its slice, and whether the next round decides.
+  std::deque<SpillBuffer> orders_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "exchange/planning/key_list.h"
+#include "format/codec.h"
+#include "format/text_model.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// The keys of a range: from `from` up to, but without, `to`.
+struct Bounds {
+  std::string from;
+  std::optional<std::string> to;
+
+  static Bounds of_range(const KeyList& splitters, size_t range);
+  static Bounds of_message(const pb::Bounds& message);
+  pb::Bounds to_message() const;
+};
+
+// How the pieces of keys are packed for the wire.
+struct Packing {
+  Codec codec = Codec::kSmall;
+  std::shared_ptr<const TextModel> model;  // may be null
+  bool fast_network = false;               // CPU is dearer than bytes
+  bool whole_keys = false;                 // a slice goes whole, in one round, if it can pay for that
+  bool fold_cdx = false;                   // tails and whole keys go folded
+  bool long_heads = false;  // a CDX line's first head takes in its timestamp, if its slice can pay for that
+
+  Fallback fallback() const { return model ? model->fallback() : Fallback::kZstd; }
+};
+
+// What origins and owners must agree on.
+struct Plan {
+  explicit Plan(const pb::SharedPlan& message);
+
+  KeyList splitters;
+  Packing packing;
+  std::string secret;  // for fingerprints
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,150 @@
+#include "exchange/planning/training.h"
+
+#include "exchange/packets.h"
+#include "exchange/slice_budget.h"
+
+namespace prefixsort {
+namespace {
+
+// Calls `visit(entry, prefix)` on a stretch of keys at each of many places, until it has taken `place_bytes`
+// there. It returns how many it took.
+template <typename Visit>
+void visit_places(const SourceRuns& runs, uint64_t places, uint64_t place_bytes, Visit visit) {
+  for (uint64_t place = 0; place < places && !runs.empty(); ++place) {
+    const KeyFile& run = *runs[place % runs.size()];
+    if (run.blocks() == 0) continue;
+    KeyFileCursor cursor(run, run.first_key(place * run.blocks() / places));
+    uint64_t taken_bytes = 0;
+    for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
+      taken_bytes += visit(entry, prefix);
+      return taken_bytes < place_bytes;
+    });
+  }
+}
+
+// Whole keys need one round and pack better, but all of them count as sorting. So unless they are `wanted`,
+// they must be small beside their distinguishing prefixes.
+bool should_keys_go_whole(const SourceRuns& runs, bool wanted) {
+  constexpr uint64_t kPlaces = 32;
+  constexpr uint64_t kPlaceBytes = 4 << 10;
+  SliceBudget slice_budget;
+  uint64_t prefix_bytes = 0;
+  std::string texts;
+  visit_places(runs, kPlaces, kPlaceBytes, [&](const Entry& entry, size_t prefix) {
+    slice_budget.whole_key(entry.count, prefix);
+    prefix_bytes += prefix;
+    const std::string_view text = entry.key.substr(entry.lcp, 16 * kPlaceBytes);
+    texts.append(text) += '\n';
+    return text.size() + 1;
+  });
+  std::string packed;
+  pack(texts, Codec::kBalanced, packed);
+  // A slice that cannot pay has been packed in vain, so nearly all must be able to, even without a model.
+  return (wanted || 3 * packed.size() < prefix_bytes) && slice_budget.covers(packed.size() * 5 / 4);
+}
+
+// Folding takes time, so it must save a fiftieth.
+bool is_worth_folding(const SourceRuns& runs) {
+  uint64_t plain_bytes = 0;
+  std::string folded;
+  visit_places(runs, 32, 1 << 10, [&](const Entry& entry, size_t /*prefix*/) {
+    const std::string_view key = entry.key.substr(0, 16 << 10);
+    plain_bytes += key.size();
+    append_folded(key, 0, folded);
+    return key.size() + 1;
+  });
+  return folded.size() * 50 < plain_bytes * 49;
+}
+
+// Captures of one URL tie until their timestamps, round after round, unless their first heads take those in.
+// That doubles the sorting bytes of other CDX lines. So unless fewer rounds are `wanted`, many URLs must
+// repeat.
+bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
+  constexpr uint64_t kPlaces = 16;
+  constexpr uint64_t kPlaceKeys = 64;
+  constexpr size_t kTimestampBytes = 15;
+  SliceBudget slice_budget;
+  uint64_t keys = 0;
+  uint64_t repeats = 0;
+  std::string heads;
+  const KeyFile& run = **std::ranges::max_element(runs, {}, &KeyFile::blocks);
+  for (uint64_t place = 0; place < kPlaces; ++place) {
+    SliceCursor cursor(runs, {run.first_key(place * run.blocks() / kPlaces)});
+    for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
+      const std::string_view name = entry.key.substr(0, capture_name_bytes(entry.key.substr(0, 4 << 10)));
+      slice_budget.earn_first_head(entry.count, prefix);
+      repeats += !name.empty() && prefix + kTimestampBytes > name.size() ? 1 : 0;
+      heads.append(name.substr(std::min<size_t>(entry.lcp, name.size()))) += '\n';
+      return ++keys % kPlaceKeys != 0;
+    });
+  }
+  std::string packed;
+  pack(heads, Codec::kBalanced, packed);
+  // A model sends about two thirds of what zstd does. Where rounds are dear, it is enough if many slices pay.
+  if (wanted) return slice_budget.covers(packed.size() / 2);
+  return 8 * repeats > keys && slice_budget.covers(packed.size() * 3 / 4);
+}
+
+// Stretches of heads and of tails in turn, cut as they will be sent.
+std::string sample_pieces(const SourceRuns& runs, const pb::Models& way, uint64_t sample_bytes) {
+  // Places are starts of blocks. A sample that repeats one would make the model's trial look too good.
+  uint64_t blocks = 0;
+  for (const auto& run : runs) blocks += run->blocks();
+  const uint64_t places = std::clamp<uint64_t>(blocks, 1, 256);
+  const uint64_t place_bytes = sample_bytes / places;
+  constexpr size_t kLongTailBytes = 128;
+  constexpr size_t kGrowthBytes = 20;
+  std::string sample;
+  sample.reserve((places + 16) * place_bytes);
+  std::string tails;
+  size_t stretch_start = 0;
+  size_t keys = 0;
+  HeadWish wishes;
+  visit_places(runs, places, place_bytes, [&](const Entry& entry, size_t prefix) {
+    const size_t before_bytes = sample.size() + tails.size();
+    const size_t size = entry.key.size();
+    const size_t name_bytes = way.fold_cdx() ? capture_name_bytes(entry.key) : 0;
+    const size_t wanted = prefix + SliceBudget::kFirstStepBytes + wishes.next(prefix - entry.lcp);
+    size_t head = way.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
+    // Some slices cannot pay for long heads, and some short heads grow.
+    const size_t turn = keys++ % 8;
+    if (way.long_heads() && turn != 1) head = std::max(head, name_bytes);
+    size_t grown = head;
+    if (turn % 4 == 0 && size - head > kLongTailBytes)
+      grown = way.fold_cdx() ? std::max(head, name_bytes) : end_of_word(entry.key, head + kGrowthBytes, size);
+    const auto add = [&](size_t from, size_t to, bool fold_cdx, std::string& out) {
+      append_piece(entry.key.substr(0, std::min(to, from + place_bytes)), from, fold_cdx, out);
+    };
+    add(entry.lcp, head, way.fold_cdx() && way.whole_keys(), sample);
+    if (head < grown) add(head, grown, false, tails);
+    if (grown < size) add(grown, size, way.fold_cdx(), tails);
+    const size_t after_bytes = sample.size() + tails.size();
+    if (after_bytes - stretch_start >= place_bytes) {
+      sample += std::exchange(tails, {});
+      stretch_start = after_bytes;
+    }
+    return after_bytes - before_bytes;
+  });
+  return sample += tails;
+}
+
+}  // namespace
+
+pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
+  pb::Models models;
+  models.set_whole_keys(request.for_changes() || should_keys_go_whole(runs, request.wants_whole_keys()));
+  if (request.max_bytes() == 0) return models;
+  models.set_fold_cdx(is_worth_folding(runs));
+  models.set_long_heads(models.fold_cdx() && !models.whole_keys() &&
+                        should_heads_be_long(runs, request.wants_whole_keys()));
+  // Links wait for the training, so beyond this a larger sample pays only in a larger job.
+  constexpr uint64_t kGoodSampleBytes = 5 << 19;
+  const uint64_t useful_bytes =
+      std::max(std::min(64 * request.max_bytes(), kGoodSampleBytes), 16 * request.max_bytes());
+  const std::string sample = sample_pieces(runs, models, std::min(useful_bytes, sample_bytes));
+  // Whole keys are one kind of text, and heads and tails are two.
+  models.set_text_model(TextModel::train(sample, request.max_bytes() / (models.whole_keys() ? 2 : 1), true));
+  return models;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,52 @@
+#include "exchange/recovery/recovery_file.h"
+
+#include <algorithm>
+
+#include "exchange/recovery/order.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+std::vector<bool> positions_of(const Ids& source_set, const Ids& sources) {
+  std::vector<bool> found(source_set.size());
+  for (size_t at = 0; at < source_set.size(); ++at)
+    found[at] = std::ranges::binary_search(sources, source_set[at]);
+  return found;
+}
+
+RecoveryWriter::RecoveryWriter(File file, const Ids& source_set, const Ids& covers, Codec codec)
+    : file_(std::move(file), {.codec = codec, .block_bytes = 256 << 10}),
+      covers_(to_id_set(covers)),
+      covered_(positions_of(source_set, covers)) {}
+
+void RecoveryWriter::finish(const pb::SegmentMetadata& segment) {
+  pb::FileInfo metadata;
+  *metadata.mutable_segment() = segment;
+  *metadata.mutable_covers() = covers_;
+  file_.add_record(Section::kMetadata, metadata.SerializeAsString());
+  file_.finish();
+}
+
+void extract_recovery(const KeyFile& segment, const Ids& covers, File out,
+                      const std::function<void()>& check) {
+  const pb::SegmentMetadata metadata = read_metadata(segment).segment();
+  RecoveryWriter recovery(std::move(out), to_ids(metadata.source_set()), covers);
+  OrderReader order(segment);
+  uint64_t keys = 0;
+  for (KeyFileCursor cursor(segment); cursor.next(); ++keys) {
+    if (keys % 4096 == 0) check();
+    for (const uint32_t position : order.next()) recovery.note_source(position);
+    recovery.add(cursor.entry());
+  }
+  for (uint64_t record = 0; record < segment.records(Section::kOrder); ++record) {
+    recovery.add_order_record(segment.record(Section::kOrder, record));
+  }
+  recovery.finish(metadata);
+}
+
+pb::FileInfo read_metadata(const KeyFile& file) {
+  if (file.records(Section::kMetadata) != 1) fail(Fault::kCorrupt, "a stored file has no metadata");
+  return parse<pb::FileInfo>(file.record(Section::kMetadata, 0));
+}
+
+}  // namespace prefixsort

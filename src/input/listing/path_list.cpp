@@ -1,0 +1,61 @@
+#include "input/listing/path_list.h"
+
+#include <fmt/ranges.h>
+
+#include <climits>
+#include <utility>
+
+#include "base/disk_call.h"
+#include "base/error.h"
+#include "input/typed_list.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kObjectsPerBatch = 4096;
+
+InputFile open_list(const std::string& list, const Roots& roots) {
+  if (!is_s3_url(list)) return roots.open_named(list);
+  InputFile file;
+  if (!for_each_named_object({list}, roots, [&](const S3Object& object) {
+         file = InputFile(object);
+       }).empty())
+    fail(Fault::kBadInput, "the list {} does not exist", list);
+  return file;
+}
+
+}  // namespace
+
+void for_each_listed(const std::string& list, const Roots& roots, const GlobVisitor& visit_file,
+                     const ObjectVisitor& visit_object) {
+  const std::string base =
+      is_s3_url(list) ? S3Url{S3Url::parse(list).bucket}.text() : list.substr(0, list.rfind('/') + 1);
+  std::vector<std::string> urls;
+  const auto find_objects = [&] {
+    const std::string missing = for_each_named_object(std::exchange(urls, {}), roots, visit_object);
+    if (!missing.empty()) fail(Fault::kBadInput, "{}, which {} lists, does not exist", missing, list);
+  };
+  for_each_typed_line(open_list(list, roots), [&](std::string_view name, uint64_t number) {
+    if (name.find_first_not_of(" \t") == std::string_view::npos) return;
+    if (name.size() + base.size() >= PATH_MAX || name.find('\0') != std::string_view::npos)
+      fail(Fault::kBadInput, "{} is not a list of paths: it has the line {:?}", list, name.substr(0, 100));
+    const std::string path = (name.starts_with('/') || is_s3_url(name) ? "" : base) + std::string(name);
+    if (is_s3_url(path)) {
+      urls.push_back(path);
+      if (urls.size() == kObjectsPerBatch) find_objects();
+      return;
+    }
+    struct stat status{};
+    try {
+      const DiskCall call(Storage::kInput);
+      if (::fstat(roots.open_named(path).descriptor(), &status) != 0) refuse_unreadable(path);
+    } catch (const Error& error) {
+      fail(error.fault(), "{}, line {} ({:?}): {}", list, number, name, error.what());
+    }
+    // So that "./a" and "a" are one file, as in patterns.
+    visit_file(fmt::format("/{}", fmt::join(split_path(path), "/")), status);
+  });
+  find_objects();
+}
+
+}  // namespace prefixsort

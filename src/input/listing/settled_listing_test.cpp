@@ -1,0 +1,78 @@
+#include "input/listing/settled_listing.h"
+
+#include <thread>
+
+#include "input/test_support.h"
+
+namespace prefixsort {
+namespace {
+
+namespace fs = std::filesystem;
+
+class SettledListingTest : public InputTest {
+ protected:
+  Listing list(const std::string& pattern = "*/*") const { return {{folder_ / pattern}, {folder_}, folder_}; }
+  // With an arrival before each walk.
+  std::string read_busy(const std::function<Listing()>& walk) {
+    const TimedListing settled = settle_listing([&] {
+      write(fmt::format("new/{}", ++walks_), "");
+      return walk();
+    });
+    return read_all(settled.files.shares({0}, 1));
+  }
+  void write_old(const std::string& name, const std::string& text) {
+    fs::last_write_time(write(name, text), fs::file_time_type::clock::now() - std::chrono::hours(1));
+  }
+
+  int walks_ = 0;
+};
+
+TEST_F(SettledListingTest, StillFilesTakeTwoWalksAndANamedOneTakesOne) {
+  write("in/a", "a");
+  settle_listing([&] { return ++walks_, list(); });
+  EXPECT_EQ(walks_, 2);
+  settle_listing([&] { return ++walks_, list("in/a"); });
+  EXPECT_EQ(walks_, 3);
+}
+
+TEST_F(SettledListingTest, AFileThatWalksMissAmongArrivalsIsFound) {
+  write_old("in/a", "a");
+  EXPECT_EQ(read_busy([&] { return list(walks_ < 4 ? "new/*" : "*/*"); }), "a\n");
+}
+
+TEST_F(SettledListingTest, AFileThatOnlyTheChosenWalkMissesIsNamed) {
+  write_old("in/a", "a");
+  write_old("done/b", "b");
+  expect_refusal("in/a was moved", [&] {
+    read_busy([&] {
+      if (walks_ == 4) fs::rename(folder_ / "in/a", folder_ / "done/a");
+      return list(walks_ == 4 ? "*/[!a]" : "*/*");
+    });
+  });
+}
+
+TEST_F(SettledListingTest, AMoveThatEndsIsNoFailure) {
+  write_old("in/a", "a");
+  const TimedListing settled = settle_listing([&] {
+    if (++walks_ == 2) fs::rename(folder_ / "in", folder_ / "done");
+    return list();
+  });
+  EXPECT_EQ(settled.files.describe(), folder_ / "done/a");
+}
+
+TEST_F(SettledListingTest, ArrivalsMayChangeTheirNamesOrBeLinks) {
+  write_old("in/a", "a");
+  const std::string text = read_busy([&] {
+    if (walks_ == 2) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));  // file times lag the clock
+      write("in/b.part", "b");
+      fs::create_symlink(folder_ / "in/a", folder_ / "in/0-latest");
+    }
+    if (walks_ == 3) fs::rename(folder_ / "in/b.part", folder_ / "in/b");
+    return list();
+  });
+  EXPECT_EQ(text, "a\nb\n");
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,109 @@
+#include "job/budget/tally.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace prefixsort {
+namespace {
+
+// Sums D over the ranges. For a < s <= b, lcp(a, b) = min(lcp(a, s), lcp(s, b)), so the LCP of two keys
+// across any number of splitters follows from numbers alone.
+class PrefixSum {
+ public:
+  void cross_splitters(uint64_t their_lcp) { reach_ = std::min(reach_, their_lcp); }
+
+  void add(const pb::SegmentMetadata& metadata) {
+    pb::EdgeKey first = metadata.first();
+    sum_ += metadata.prefix_sum();
+    if (last_) {
+      const uint64_t lcp = std::min(reach_, first.splitter_lcp());
+      lengthen(*last_, lcp);
+      lengthen(first, lcp);
+    }
+    last_ = metadata.last();
+    if (metadata.distinct_keys() == 1) last_->set_prefix(first.prefix());
+    reach_ = last_->splitter_lcp();
+  }
+  uint64_t sum() const { return sum_; }
+
+ private:
+  // A key that repeats already counts whole, so only single keys ever grow here.
+  void lengthen(pb::EdgeKey& key, uint64_t lcp) {
+    const uint64_t prefix = std::max<uint64_t>(key.prefix(), distinguishing_prefix(key.length(), 1, lcp));
+    sum_ += prefix - key.prefix();
+    key.set_prefix(prefix);
+  }
+
+  uint64_t sum_ = 0;
+  std::optional<pb::EdgeKey> last_;
+  uint64_t reach_ = 0;  // the LCP of that key with the latest splitter
+};
+
+}  // namespace
+
+Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base) {
+  invariant(winners.size() == splitters.size() + 1, "the ranges tile the key space");
+  Tally result;
+  pb::Report& report = result.report;
+  *report.mutable_input() = files.attempts.at(winners.front()).metadata.input();
+  const Totals input = to_totals(report.input().totals());
+  Totals read;
+  Totals kept;
+  Totals left_out;
+  uint64_t added_keys = 0;
+  uint64_t anew_keys = 0;
+  PrefixSum prefixes;
+  for (size_t range = 0; range < winners.size(); ++range) {
+    const pb::SegmentMetadata& metadata = files.attempts.at(winners[range]).metadata;
+    invariant(metadata.range() == range, "each range has its own attempt");
+    if (to_totals(metadata.input().totals()) != input) {
+      fail(Fault::kBadInput, "the input changed between two readings of it; submit again once it is still");
+    }
+    read += to_totals(metadata.read());
+    kept += to_totals(metadata.kept());
+    left_out += to_totals(metadata.change().left_out());
+    added_keys += metadata.change().added_keys();
+    if (!metadata.has_parent()) anew_keys += metadata.kept().keys();
+    if (metadata.distinct_keys() > 0) {
+      prefixes.add(metadata);
+    } else if (range > 0 && range < splitters.size()) {
+      prefixes.cross_splitters(splitters.lcp(range));
+    }
+    pb::Manifest::Range& entry = *result.manifest.add_ranges();
+    entry.set_attempt(winners[range]);
+    if (const auto shared = base.shared_segments.find(range); shared != base.shared_segments.end()) {
+      entry.set_job(shared->second.job());
+      entry.set_attempt(shared->second.id());
+    }
+    *entry.mutable_kept() = metadata.kept();
+    entry.set_parts(metadata.parts());
+    report.set_distinct_keys(report.distinct_keys() + metadata.distinct_keys());
+    report.set_parts(report.parts() + metadata.parts());
+    report.set_tie_rounds(std::max(report.tie_rounds(), metadata.tie_rounds()));
+  }
+  Totals due = input;
+  if (base.is_input) due += base.totals;
+  Totals all = read;
+  all += left_out;
+  if (all != due) {
+    fail(Fault::kCorrupt,
+         "the parts' {} keys do not add up to the input's {}, so nothing was committed; submit again",
+         all.keys, due.keys);
+  }
+  pb::InputSummary& summary = *report.mutable_input();
+  *summary.mutable_totals() = to_message(read);
+  summary.set_removed_lines(summary.removed_lines() + left_out.keys);
+  summary.set_removed_bytes(summary.removed_bytes() + left_out.bytes);
+  // A range that was sorted anew does not know which of its keys the base had. In a merge, it had all that
+  // stay, unless -u has dropped some, and then only a bound is known.
+  if (base.is_input && kept.keys < read.keys) added_keys = std::min(added_keys + anew_keys, input.keys);
+  const uint64_t most_stayed = base.totals.keys - left_out.keys;
+  report.set_added_keys(std::max(added_keys, kept.keys - std::min(kept.keys, most_stayed)));
+  report.set_removed_keys(base.totals.keys + report.added_keys() - kept.keys);
+  *report.mutable_kept() = to_message(kept);
+  report.set_ranges(winners.size());
+  report.set_prefix_sum(prefixes.sum());
+  return result;
+}
+
+}  // namespace prefixsort

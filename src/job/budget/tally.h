@@ -1,0 +1,29 @@
+#pragma once
+
+#include "exchange/planning/key_list.h"
+#include "job/budget/plan_budget.h"
+#include "job/job_files.h"
+
+namespace prefixsort {
+
+// The most that a crash-free job may send for sorting.
+constexpr uint64_t sort_bound(uint64_t prefix_sum, uint64_t nodes) {
+  return (2 * prefix_sum) + (nodes * PlanBudget::kAllowanceBytes);
+}
+
+struct Tally {
+  pb::Manifest manifest;
+  pb::Report report;  // only the figures of the keys
+};
+
+struct TallyBase {
+  Totals totals;
+  bool is_input = false;
+  std::map<uint32_t, pb::FileName> shared_segments;  // by range
+};
+
+// Adds up the winning attempts, one for each range in order. Throws unless their keys are exactly the
+// input's, by count, bytes and digest.
+Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base = {});
+
+}  // namespace prefixsort

@@ -1,0 +1,59 @@
+#include "job/budget/tally.h"
+
+#include "exchange/test_exchange.h"
+
+namespace prefixsort {
+namespace {
+
+struct Finished {
+  JobFiles files;
+  Ids winners;
+};
+
+Finished finish_ranges(const Origins& origins, const KeyList& splitters, uint64_t seed) {
+  TestExchange exchange(origins, seed);
+  exchange.layout.set_unique(seed % 2 == 1);
+  Finished finished;
+  for (uint32_t range = 0; range <= splitters.size(); ++range) {
+    exchange.options.bounds = Bounds::of_range(splitters, range);
+    pb::SegmentMetadata& metadata = finished.files.attempts[range].metadata = exchange.pull().metadata;
+    metadata.set_range(range);
+    finished.winners.push_back(range);
+  }
+  return finished;
+}
+
+TEST(Tally, FindsDAcrossSplittersAndEmptyRanges) {
+  size_t empty_ranges = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    Origins origins(2);
+    for (const std::string& key : awkward_keys(seed, seed % 30)) ++origins[key.size() % 2][key];
+    const KeyCounts keys = keys_within(origins);
+    const KeyList splitters = awkward_splitters(keys, seed, 12);
+    const Finished finished = finish_ranges(origins, splitters, seed);
+    const Tally result = tally(finished.files, finished.winners, splitters);
+    ASSERT_EQ(result.report.prefix_sum(), prefix_sum(keys, naive_prefixes(keys)));
+    EXPECT_EQ(result.report.kept().keys(), seed % 2 == 1 ? keys.size() : totals_of(keys).keys);
+    for (const auto& range : result.manifest.ranges()) empty_ranges += range.parts() == 0 ? 1 : 0;
+  }
+  EXPECT_GT(empty_ranges, 300U);
+}
+
+TEST(Tally, RefusesRangesThatAreNotTheInput) {
+  KeyList splitters;
+  splitters.add("m", 0);
+  const Finished honest = finish_ranges({{{"a", 1}, {"x", 2}, {"y", 2}}}, splitters, 0);
+  // A key lost, a key doubled, and a pair swapped for another pair, which XOR would miss.
+  for (const KeyCounts& keys : Origins{{{"x", 2}, {"y", 1}}, {{"x", 3}, {"y", 2}}, {{"x", 2}, {"z", 2}}}) {
+    Finished changed = honest;
+    *changed.files.attempts[1].metadata.mutable_read() = to_message(totals_of(keys));
+    EXPECT_THROW(tally(changed.files, changed.winners, splitters), Error);
+  }
+  Finished reread = honest;
+  reread.files.attempts[1].metadata.mutable_input()->mutable_totals()->set_digest(1);
+  EXPECT_THROW(tally(reread.files, reread.winners, splitters), Error);
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,73 @@
+#include "job/copies/copy_checks.h"
+
+#include <algorithm>
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kFilesPerCall = 32;
+constexpr int64_t kPauseMs = 1000;
+
+}  // namespace
+
+bool CopyChecks::require(NodeId node, const pb::FileName& name) {
+  const Copy copy(node, to_key(name));
+  const auto passed = passed_.find(copy);
+  if (passed != passed_.end() && passed->second >= world_.nodes[node].admitted_version) return true;
+  if (due_.insert(copy).second) queues_[node].waiting.push_back(copy.second);
+  return false;
+}
+
+void CopyChecks::note_sound(NodeId node, const pb::FileName& name, uint64_t world_version) {
+  passed_[{node, to_key(name)}] = world_version;
+}
+
+void CopyChecks::start(std::vector<NodeCommand>& commands, Counter counter) {
+  for (auto& [node, queue] : queues_) {
+    if (queue.waiting.empty() || queue.is_busy || queue.rest_until_ms > world_.now_ms) continue;
+    std::vector<FileKey> files;
+    for (; !queue.waiting.empty() && files.size() < kFilesPerCall; queue.waiting.pop_front())
+      files.push_back(queue.waiting.front());
+    const auto settle = [this, node, files, began = world_.version](const Outcome& outcome) {
+      queues_[node].is_busy = false;
+      news_ms_ = news_ms_.value_or(world_.now_ms);
+      for (const FileKey& file : files) {
+        due_.erase({node, file});
+        if (!outcome.error) note_sound(node, to_name(file), began);
+      }
+      // Those that are still listed will be required again.
+      if (outcome.error && outcome.error->fault() != Fault::kCorrupt)
+        queues_[node].rest_until_ms = world_.now_ms + kPauseMs;
+    };
+    if (!world_.up(node)) {
+      settle({Error(Fault::kUnreachable, "it is down")});
+      continue;
+    }
+    queue.is_busy = true;
+    NodeCommand& command =
+        commands.emplace_back(NodeCommand{.node = node, .counter = counter, .settled = settle});
+    for (const FileKey& file : files) *command.request.mutable_check_files()->add_names() = to_name(file);
+  }
+  std::erase_if(queues_, [&](const auto& entry) {
+    const Queue& queue = entry.second;
+    return queue.waiting.empty() && !queue.is_busy && queue.rest_until_ms <= world_.now_ms;
+  });
+}
+
+bool CopyChecks::take_news() {
+  if (!news_ms_ || (!due_.empty() && world_.now_ms - *news_ms_ < kPauseMs)) return false;
+  news_ms_.reset();
+  return true;
+}
+
+bool CopyChecks::are_running() const {
+  return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.is_busy; });
+}
+
+void CopyChecks::drop_waiting() {
+  for (auto& [node, queue] : queues_) {
+    for (const FileKey& file : std::exchange(queue.waiting, {})) due_.erase({node, file});
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,88 @@
+#include "job/copies/rebalancer.h"
+
+#include <algorithm>
+
+#include "job/scheduling/safety.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+// Counting both ends. One move's files are prepared while the other's are on the link.
+constexpr unsigned kMovesPerNode = 2;
+
+}  // namespace
+
+void Rebalancer::advance(bool may_start) {
+  if (!at_rest()) next_plan_ms_ = world_.now_ms + kMoveDelayMs;
+  // Not as each outcome comes: no copy is given up before the leader has read all news of lost nodes.
+  for (const auto& next_step : std::exchange(next_steps_, {})) next_step();
+  if (!may_start || planned_world_ != world_.version) waiting_.clear();
+  if (may_start && world_.now_ms >= next_plan_ms_) plan();
+  if (std::exchange(has_room_, false)) waiting_.remove_if([&](const Move& move) { return start(move); });
+}
+
+void Rebalancer::plan() {
+  std::set<NodeId> resting;
+  for (auto& [node, rest] : rests_) {
+    if (rest.until_ms > world_.now_ms) {
+      resting.insert(node);
+    } else if (std::exchange(rest.until_ms, 0) != 0) {
+      planned_files_ = 0;
+    }
+  }
+  if (planned_world_ == world_.version && planned_files_ == index_.version()) return;
+  planned_world_ = world_.version;
+  const LiveFiles live = tables_.live_files();
+  // A plan takes a few microseconds a file.
+  next_plan_ms_ = world_.now_ms + std::max(kMoveDelayMs, std::ssize(live) / 4);
+  MovePlan plan = plan_moves(world_, index_, live, resting, evening_out_);
+  evening_out_ = plan.evens_out;
+  waiting_ = std::move(plan.moves);
+  // Moves may be dropped or given up, so a plan that has any is followed by another.
+  planned_files_ = waiting_.empty() ? index_.version() : 0;
+  has_room_ = true;
+}
+
+// Returns false if the move must wait.
+bool Rebalancer::start(const Move& move) {
+  if (moves_[move.from] >= kMovesPerNode || moves_[move.to] >= kMovesPerNode) return false;
+  if (rests_.contains(move.to) && rests_[move.to].until_ms != 0) return true;
+  for (const NodeId node : {move.from, move.to}) ++moves_[node];
+  for (const pb::FileName& name : move.files) in_transit_.insert(to_key(name));
+  step(move, 0, false);
+  return true;
+}
+
+// Copies the next file, or ends the move by giving up one end's copies.
+void Rebalancer::step(const Move& move, size_t copied, bool failed) {
+  const bool stands =
+      !failed && world_.keeps(move.from) && world_.keeps(move.to) && !tables_.is_in_use(move.job);
+  if (stands && copied < move.files.size()) {
+    NodeCommand command =
+        copy_command(move.files[copied], move.from, move.to, copy_counter(move.files[copied]));
+    command.request.mutable_copy_file()->set_keep_form(true);
+    command.settled = [=, this](const Outcome& outcome) {
+      // A full disk would otherwise be sent the same file for ever.
+      Rest& rest = rests_[move.to];
+      rest.until_ms = world_.now_ms + (kMoveRetryMs << std::min(rest.failures++, 10U));
+      if (!outcome.error) rests_.erase(move.to);
+      next_steps_.emplace_back(
+          std::bind_front(&Rebalancer::step, this, move, copied + 1, outcome.error.has_value()));
+    };
+    return tables_.run(move.job, std::move(command));
+  }
+  const NodeId giver = stands ? move.from : move.to;
+  std::vector<PlacedFile> spare;  // only those that two other machines have
+  for (const pb::FileName& name : move.files) {
+    in_transit_.erase(to_key(name));
+    std::vector<NodeId> others = index_.holders(name);
+    if (std::erase(others, giver) > 0 && machines_keeping(world_, others) == 2)
+      spare.push_back({giver, name});
+  }
+  if (!spare.empty()) tables_.remove(move.job, spare);
+  for (const NodeId node : {move.from, move.to}) --moves_[node];
+  has_room_ = true;
+}
+
+}  // namespace prefixsort

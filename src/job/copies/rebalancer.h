@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <set>
+
+#include "job/copies/move_plan.h"
+
+namespace prefixsort {
+
+// Moves copies that are not apart, and evens out the nodes' stored bytes. A move makes a third copy of its
+// files, and only then gives up the old one. It keeps nothing that a new leader would need.
+class Rebalancer {
+ public:
+  // Moves are charged to a job, which names their table or dataset.
+  struct Tables {
+    std::function<LiveFiles()> live_files;
+    std::function<bool(uint64_t job)> is_in_use;  // a running job counts on where its files are
+    std::function<void(uint64_t job, NodeCommand)> run;
+    std::function<void(uint64_t job, const std::vector<PlacedFile>&)> remove;  // from the index, at once
+  };
+  Rebalancer(const World& world, const FileIndex& index, Tables tables)
+      : world_(world), index_(index), tables_(std::move(tables)) {}
+
+  // `may_start` says that no other work wants the links.
+  void advance(bool may_start);
+
+  // The files that may have a third copy on purpose.
+  const std::set<FileKey>& in_transit() const { return in_transit_; }
+  bool at_rest() const { return in_transit_.empty() && waiting_.empty(); }
+
+ private:
+  struct Rest {
+    unsigned failures = 0;
+    int64_t until_ms = 0;
+  };
+  void plan();
+  bool start(const Move& move);
+  void step(const Move& move, size_t copied, bool failed);
+
+  const World& world_;
+  const FileIndex& index_;
+  Tables tables_;
+  std::list<Move> waiting_;
+  std::vector<std::function<void()>> next_steps_;  // of the moves whose copies have ended
+  std::map<NodeId, unsigned> moves_;               // under way, to or from each node
+  std::set<FileKey> in_transit_;
+  std::map<NodeId, Rest> rests_;  // of nodes that a copy has failed to reach
+  uint64_t planned_world_ = 0;    // the versions that the last plan rests on
+  uint64_t planned_files_ = 0;
+  int64_t next_plan_ms_ = 0;
+  bool evening_out_ = false;  // the last plan had moves, so the next goes on to the goal
+  bool has_room_ = false;     // for a waiting move, perhaps
+};
+
+}  // namespace prefixsort

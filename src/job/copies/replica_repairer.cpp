@@ -1,0 +1,302 @@
+#include "job/copies/replica_repairer.h"
+
+#include <algorithm>
+#include <set>
+
+namespace prefixsort {
+namespace {
+
+constexpr unsigned kTasksPerNode = 3;
+// A refusal can take long on a busy machine, so its copy's time counts. But one refusal says nothing of other
+// disks, so it counts for only a part of any wait for room.
+constexpr int64_t kMostRefusalMs = 12'000;
+// A slower one is progress, since a wait could run out before the next.
+constexpr int64_t kMostLuckyCopyMs = 5'000;
+
+size_t count_sources(const JobFiles::Attempt& attempt) {
+  const auto& stretches = attempt.metadata.source_set().stretches();
+  size_t count = 0;
+  for (int length = 1; length < stretches.size(); length += 2) count += stretches[length];
+  return count;
+}
+
+}  // namespace
+
+ReplicaRepairer::ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files)
+    : subject_(std::move(subject)), world_(world), files_(files), judge_(std::in_place, world, files, true) {
+  subject_.files[subject_.record.id()] = &files;
+  subject_.add_up();
+}
+
+Assessment ReplicaRepairer::assess(size_t item) {
+  if (subject_.is_table()) {
+    const pb::Manifest::Range& range = subject_.range(item);
+    if (range.parts() == 0) return {Safety::kMirrored};  // an empty range needs no file
+    // Only a segment that had two copies is shared with a later version, so its runs are gone.
+    if (range.job() == 0) return judge_->assess(range.attempt());
+  }
+  return assess_copies(world_, subject_.holders(item));
+}
+
+const ReplicaRepairer::Health& ReplicaRepairer::health() {
+  const Versions now(world_.version, subject_.files_version());
+  if (std::exchange(judged_, now) == now) return health_;
+  health_ = {};
+  for (size_t item = 0; item < items(); ++item) {
+    const Assessment state = assess(item);
+    const Safety safety = state.safety;
+    const bool is_empty = safety == Safety::kMirrored && state.node == kNoNode;
+    const std::vector<NodeId> two = best_holders(world_, subject_.holders(item));
+    health_.not_apart += is_empty || (two.size() == 2 && world_.copy_sets.apart(two[0], two[1])) ? 0 : 1;
+    health_.mirrored += safety == Safety::kMirrored ? 1 : 0;
+    health_.at_risk += safety >= Safety::kExposed ? 1 : 0;
+    health_.unreadable += safety == Safety::kLost ? 1 : 0;
+  }
+  return health_;
+}
+
+bool ReplicaRepairer::needs_work(const Assessment& state) const {
+  if (state.safety == Safety::kSpread) {
+    return effort_ >=
+           (subject_.record.spec().mirror() == pb::MIRROR_NEVER ? RepairLevel::kWhole : RepairLevel::kFull);
+  }
+  return state.safety == Safety::kRebuildable ||
+         (state.safety == Safety::kExposed && effort_ >= RepairLevel::kSafe);
+}
+
+void ReplicaRepairer::enqueue(size_t item) {
+  const Assessment state = assess(item);
+  if (running_.contains(item) || !needs_work(state)) return;
+  std::deque<size_t>& queue = queues_[state.node];
+  // A range without a segment needs every origin, so rebuilds go first, in key order. Then comes what has
+  // only one copy.
+  const auto place =
+      state.safety == Safety::kSpread ? queue.end() : std::ranges::find_if(queue, [&](size_t other) {
+        return assess(other).safety != Safety::kRebuildable;
+      });
+  queue.insert(place, item);
+  to_visit_.insert(state.node);
+}
+
+// Copies that meet at one partner leave another's link idle. A partner with the recovery file needs fewer
+// keys, which counts for more among few origins.
+NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
+  constexpr size_t kFewSources = 8;
+  return picker_->mirror_target(from, [&](NodeId node) -> double {
+    if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return incoming_[node];
+    const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
+    if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) > 0)
+      return incoming_[node];
+    return incoming_[node] + (count_sources(attempt) <= kFewSources ? 2.5 : 0.5);
+  });
+}
+
+NodeCommand ReplicaRepairer::rebuild_on(NodeId node, size_t item) const {
+  return rebuild_command(subject_.file(item).id(), node, subject_.splitters, static_cast<uint32_t>(item),
+                         subject_.record.spec().layout(), Counter::kMirror);
+}
+
+// The next step: another node gets the holder's recovery files one by one, and then rebuilds the range.
+NodeCommand ReplicaRepairer::rebuild_away_from(NodeId holder, size_t item) {
+  const pb::FileName name = subject_.file(item);
+  const std::vector<JobFiles::RecoveryFile>& files = files_.attempts.at(name.id()).recovery_files;
+  const auto begun = std::ranges::find_if(files, [&](const JobFiles::RecoveryFile& file) {
+    return file.node != holder && picker_->usable(file.node);
+  });
+  const NodeId target = begun != files.end() ? begun->node : picker_->recovery_target(holder);
+  if (target == kNoNode) return rebuild_on(holder, item);
+  for (const JobFiles::RecoveryFile& file : files) {
+    const auto is_there = [&](const auto& other) {
+      return other.node == target && other.serial == file.serial;
+    };
+    if (file.node != holder || std::ranges::any_of(files, is_there)) continue;
+    NodeCommand copy = copy_command(file_name(name.job(), pb::KIND_RECOVERY, name.id(), file.serial), holder,
+                                    target, Counter::kMirror);
+    copy.request.mutable_copy_file()->set_is_repair(true);
+    return copy;
+  }
+  return rebuild_on(target, item);
+}
+
+std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment& state) {
+  const pb::FileName name = subject_.file(item);
+  const bool detours = detoured_.contains(item);
+  if (state.safety == Safety::kRebuildable)
+    return detours ? rebuild_away_from(state.node, item) : rebuild_on(state.node, item);
+  // While most of the runs remain, a recovery file makes a range safe for a fraction of a whole copy's bytes.
+  if (state.safety == Safety::kExposed && name.kind() == pb::KIND_SEGMENT && world_.keeps(state.node) &&
+      !detours && name.job() == subject_.record.id() &&
+      2 * state.needed.size() < count_sources(files_.attempts.at(name.id()))) {
+    return protect_command(name.id(), state, *picker_, Counter::kMirror);
+  }
+  const NodeId target = choose_partner(name, state.node);
+  if (target == kNoNode) return std::nullopt;
+  NodeId from = state.node;
+  for (const NodeId node : subject_.holders(item)) {
+    if (detours && world_.up(node) && node != state.node && node != target) from = node;
+  }
+  NodeCommand copy = copy_command(name, from, target, copy_counter(name));
+  copy.request.mutable_copy_file()->set_is_repair(state.safety == Safety::kExposed);
+  return copy;
+}
+
+std::vector<NodeCommand> ReplicaRepairer::advance(RepairLevel effort) {
+  std::vector<NodeCommand> commands = advance_repairs(effort);
+  if (checks_.take_news()) swept_ = {};
+  if (idle()) checks_.start(commands, subject_.is_table() ? Counter::kMirror : Counter::kLoad);
+  return commands;
+}
+
+std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
+  // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
+  if (work_.contains(Safety::kRebuildable)) effort = RepairLevel::kReadable;
+  const Versions now(world_.version, subject_.files_version());
+  const bool new_effort = std::exchange(effort_, effort) != effort;
+  if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
+    scanned_ = now;
+    queues_.clear();
+    for (size_t item = 0; item < items(); ++item) enqueue(item);
+    if (subject_.is_table()) files_.changed_ranges = std::vector<uint32_t>();
+  }
+  // An upload's job follows its ranges itself.
+  for (const uint32_t range :
+       subject_.is_table() ? std::exchange(files_.changed_ranges, {}) : std::vector<uint32_t>()) {
+    if (range < items()) enqueue(range);
+  }
+  if (!to_visit_.empty()) return start_work();
+  if (!work_.empty()) return {};
+  // These grow with the cluster, and there may be thousands of tables.
+  picker_.reset();
+  load_.clear();
+  incoming_.clear();
+  detoured_.clear();
+  refusals_.reset();
+  if (files_.sources.empty()) judge_.emplace(world_, files_, true);
+  return {};
+}
+
+std::vector<NodeCommand> ReplicaRepairer::start_work() {
+  if (!picker_) picker_.emplace(world_);
+  picker_->update();
+  std::vector<NodeCommand> commands;
+  for (const NodeId node : std::exchange(to_visit_, {})) {
+    std::deque<size_t>& queue = queues_[node];
+    for (; !queue.empty() && load_[node] < kTasksPerNode && picker_->rested(node); queue.pop_front()) {
+      const size_t item = queue.front();
+      const Assessment state = assess(item);
+      if (running_.contains(item) || !needs_work(state)) continue;
+      std::optional<NodeCommand> command = remedy(item, state);
+      if (!command) break;
+      start(item, state.safety, node, commands.emplace_back(std::move(*command)));
+    }
+    if (!queue.empty() && load_[node] < kTasksPerNode) to_visit_.insert(node);
+    if (queue.empty()) queues_.erase(node);
+  }
+  return commands;
+}
+
+void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeCommand& command) {
+  ++load_[queue];
+  ++incoming_[command.target];
+  running_[item] = world_.now_ms;
+  // The target of a mirror's copy reads it back from its disk. The sender may have read only its cache.
+  const bool checks = safety == Safety::kSpread && subject_.record.base_job() == 0;
+  command.settled = [this, item, checks, queue, node = command.node, target = command.target,
+                     began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
+    --load_[queue];
+    note_room(outcome, target, running_.extract(item).mapped());
+    if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
+      detoured_.insert(item);
+    --incoming_[target];
+    work_.erase(work);
+    if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);
+    if (!outcome.error) picker_->note_success(node);
+    if (checks && !outcome.error) checks_.note_sound(target, subject_.file(item), began);
+    to_visit_.insert(queue);
+    enqueue(item);
+  };
+}
+
+void ReplicaRepairer::note_room(const Outcome& outcome, NodeId target, int64_t began_ms) {
+  const int64_t now_ms = world_.now_ms;
+  if (!outcome.error) {
+    // Copies that race for a disk's last room mostly fail together, and one gets it at some random time. That
+    // disk has room again only if it takes a second.
+    if (refusals_ && refusals_->targets.erase(target) > 0 && now_ms - began_ms < kMostLuckyCopyMs) return;
+    refusals_.reset();
+    succeeded_ms_ = now_ms;
+  } else if (outcome.error->fault() == Fault::kDisk) {
+    const int64_t since_ms = std::max(began_ms, refusals_ ? refusals_->last_ms : succeeded_ms_);
+    if (!refusals_) refusals_ = Refusals{since_ms};
+    refusals_->first_ms += std::max<int64_t>(0, now_ms - since_ms - kMostRefusalMs);
+    refusals_->last_ms = now_ms;
+    refusals_->last = outcome.error->what();
+    refusals_->targets.insert(target);
+  }
+}
+
+pb::DiskRefusal ReplicaRepairer::refusal() const {
+  pb::DiskRefusal refusal;
+  if (!refusals_) return refusal;
+  int64_t ended_ms = refusals_->last_ms;
+  for (const auto& [item, began_ms] : running_) ended_ms = std::min(ended_ms, began_ms);
+  refusal.set_error(refusals_->last);
+  refusal.set_lasted_ms(std::max<int64_t>(0, ended_ms - refusals_->first_ms));
+  refusal.set_ended_ago_ms(world_.now_ms - ended_ms);
+  return refusal;
+}
+
+bool ReplicaRepairer::are_checked(const pb::FileName& name, const std::vector<NodeId>& holders) {
+  return std::ranges::count_if(holders, [&](NodeId node) { return !checks_.require(node, name); }) == 0;
+}
+
+std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& in_transit) {
+  const Versions now(world_.version, subject_.files_version());
+  if (!work_.empty()) return {};
+  if (in_transit.empty() && std::exchange(spared_in_transit_, false)) swept_ = {};
+  if (std::exchange(swept_, now) == now) return {};
+  std::vector<PlacedFile> garbage;
+  std::set<FileKey> wanted;
+  std::map<uint64_t, Safety> unmirrored;  // by attempt
+  checks_.drop_waiting();
+  for (size_t item = 0; item < items(); ++item) {
+    const Assessment state = assess(item);
+    if (state.safety == Safety::kMirrored && state.node == kNoNode) continue;
+    const pb::FileName name = subject_.file(item);
+    wanted.insert(to_key(name));
+    const bool is_own = name.job() == subject_.record.id();
+    if (state.safety != Safety::kMirrored && is_own) unmirrored[name.id()] = state.safety;
+    const bool moves = state.safety == Safety::kMirrored && in_transit.contains(to_key(name));
+    spared_in_transit_ |= moves;
+    if (state.safety > Safety::kSpread) continue;
+    // A safe item can spare the copies on drained nodes, and all but one on each of two machines.
+    const std::vector<NodeId> kept = best_holders(world_, subject_.holders(item));
+    for (const NodeId node : subject_.holders(item)) {
+      if (!moves && world_.up(node) && std::ranges::count(kept, node) == 0 && are_checked(name, kept))
+        garbage.push_back({node, name});
+    }
+    // A mirrored range can spare its spread copy.
+    if (state.safety == Safety::kMirrored && is_own && name.kind() == pb::KIND_SEGMENT &&
+        std::ranges::any_of(files_.attempts.at(name.id()).recovery_files,
+                            [&](const auto& file) { return world_.up(file.node); }) &&
+        !are_checked(name, kept))
+      unmirrored[name.id()] = Safety::kSpread;
+  }
+  if (!checks_.are_due()) checks_.forget();
+  for (PlacedFile& file : list_files(subject_.record.id(), files_)) {
+    const pb::Kind kind = file.name.kind();
+    if (subject_.is_upload && kind != pb::KIND_CHUNK) continue;
+    bool needed = wanted.contains(to_key(file.name)) || (kind == pb::KIND_DAMAGED && health().at_risk > 0);
+    // While any range rests on the runs they all stay, unless a drained node waits to be empty.
+    if (kind == pb::KIND_SOURCE)
+      needed = !unmirrored.empty() && (world_.keeps(file.node) || health().at_risk > 0);
+    // A spread range is judged without the recovery files on drained nodes, so it does not need them.
+    if (kind == pb::KIND_RECOVERY && unmirrored.contains(file.name.id()))
+      needed = world_.keeps(file.node) || unmirrored.at(file.name.id()) != Safety::kSpread;
+    if (!needed) garbage.push_back(std::move(file));
+  }
+  std::erase_if(garbage, [&](const PlacedFile& file) { return !world_.up(file.node); });
+  return garbage;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,44 @@
+#include "job/copies/stored_version.h"
+
+#include <fmt/format.h>
+
+namespace prefixsort {
+
+Totals StoredVersion::totals() const {
+  Totals all;
+  for (const pb::Manifest::Range& range : manifest.ranges()) all += to_totals(range.kept());
+  for (const pb::Chunk& chunk : dataset.chunks()) all += to_totals(chunk.totals());
+  return all;
+}
+
+void StoredVersion::add_up() {
+  sum = totals();
+  first_parts.assign(1, 0);
+  first_parts.reserve(manifest.ranges_size() + 1);
+  for (const pb::Manifest::Range& range : manifest.ranges())
+    first_parts.push_back(first_parts.back() + range.parts());
+}
+
+pb::FileName StoredVersion::file(size_t item) const {
+  if (!is_table()) return file_name(record.id(), pb::KIND_CHUNK, dataset.chunks(static_cast<int>(item)).id());
+  return file_name(range(item).job() != 0 ? range(item).job() : record.id(), pb::KIND_SEGMENT,
+                   range(item).attempt());
+}
+
+const std::vector<NodeId>& StoredVersion::holders(size_t item) const {
+  const pb::FileName name = file(item);
+  return files.at(name.job())->holders(name.kind(), name.id());
+}
+
+uint64_t StoredVersion::files_version() const {
+  uint64_t version = 0;
+  for (const auto& [job, held] : files) version += is_upload ? held->inputs_version : held->version;
+  return version;
+}
+
+std::string describe(const pb::FileName& item) {
+  return fmt::format("data/{}/{}-{:x}-0", job_name(item.job()),
+                     item.kind() == pb::KIND_CHUNK ? "chunk" : "segment", item.id());
+}
+
+}  // namespace prefixsort

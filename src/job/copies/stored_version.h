@@ -1,0 +1,37 @@
+#pragma once
+
+#include "exchange/planning/key_list.h"
+#include "job/job_files.h"
+
+namespace prefixsort {
+
+// A version of a table as the catalogue has it, a dataset, or what was uploaded for a job that has not ended.
+struct StoredVersion {
+  pb::JobRecord record;
+  pb::Manifest manifest;  // of a table
+  KeyList splitters;
+  pb::Dataset dataset;     // or of a dataset or an upload
+  bool is_upload = false;  // then only the chunks among its job's files are its own
+  // Of its own job, and of the earlier ones whose segments it shares.
+  std::map<uint64_t, const JobFiles*> files;
+
+  // Set by `add_up`, so that a reader costs no pass over the ranges.
+  Totals sum{};
+  std::vector<uint64_t> first_parts{};  // of each range, and then the number of all parts
+
+  void add_up();
+  Totals totals() const;
+  bool is_table() const { return record.has_spec() && !is_upload; }
+  const pb::Manifest::Range& range(size_t number) const { return manifest.ranges(static_cast<int>(number)); }
+  // An *item* is a range's segment, or a dataset's chunk.
+  size_t items() const { return manifest.ranges_size() + dataset.chunks_size(); }
+  pb::FileName file(size_t item) const;
+  const std::vector<NodeId>& holders(size_t item) const;  // up or not
+  // Rises whenever any of its files comes or goes.
+  uint64_t files_version() const;
+};
+
+// The path of a segment or a chunk in a node's folder.
+std::string describe(const pb::FileName& item);
+
+}  // namespace prefixsort

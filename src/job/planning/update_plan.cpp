@@ -1,0 +1,287 @@
+#include "job/planning/update_plan.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "exchange/planning/plan.h"
+#include "exchange/slice_budget.h"
+#include "protocol/segment_names.h"
+
+namespace prefixsort {
+namespace {
+
+// A second copy before commit costs what the first does, so beyond this a first night commits sooner.
+constexpr double kMostNewShare = 0.45;
+// For a base whose plan does not say.
+constexpr double kFrontCodedShare = 0.6;
+// A first night's ranges are up to 1.25 times the mean, and samples err by about a third.
+constexpr double kMostOverMean = 2.5;
+
+// One range of the base tonight. Sizes are front-coded bytes, by estimate.
+struct Drift {
+  double before = 0;
+  double input = 0;  // of the sources
+  double added = 0;
+  double size = 0;
+};
+
+// It takes a pass over the sample.
+double bytes_per_sample_of(const Night& night) {
+  return static_cast<double>(night.source_set.front_coded_bytes) /
+         std::max(1.0, static_cast<double>(night.sample.total_count()));
+}
+
+std::vector<Drift> measure_drift(const Night& night) {
+  const StoredVersion& base = night.base.version;
+  const auto& weights = night.base.plan.weights();
+  const auto input_bytes = static_cast<double>(night.source_set.front_coded_bytes);
+  const auto base_keys = static_cast<double>(base.totals().keys);
+  const auto input_keys = static_cast<double>(night.source_set.input.totals().keys());
+  auto base_bytes = static_cast<double>(night.base.plan.front_coded_bytes());
+  if (base_bytes == 0) base_bytes = kFrontCodedShare * static_cast<double>(base.totals().bytes);
+  if (!night.extends_base) base_bytes = input_bytes * base_keys / std::max(input_keys, 1.0);
+  const double bytes_per_weight = base_bytes / std::reduce(weights.begin(), weights.end(), 0.0);
+  const double bytes_per_sample = bytes_per_sample_of(night);
+
+  std::vector<Drift> ranges(base.splitters.size() + 1);
+  KeyList::Cursor bound(base.splitters);
+  size_t range = 0;
+  bool bounded = bound.next();
+  for (KeyList::Cursor key(night.sample); key.next();) {
+    for (; bounded && bound.entry().key <= key.entry().key; bounded = bound.next()) ++range;
+    ranges[range].input += bytes_per_sample * static_cast<double>(key.entry().count);
+  }
+  for (range = 0; range < ranges.size(); ++range) {
+    Drift& drift = ranges[range];
+    drift.before = base.range(range).parts() == 0 ? 0 : bytes_per_weight * weights[static_cast<int>(range)];
+    drift.added = night.extends_base ? drift.input : std::max(0.0, drift.input - drift.before);
+    drift.size = night.extends_base ? drift.before + drift.input : drift.input;
+  }
+  return ranges;
+}
+
+// A plan, and what the base does to its price.
+struct Cut {
+  pb::Plan plan;
+  uint64_t base_slices = 0;
+  uint64_t saved_bytes = 0;
+};
+
+// The sources have only keys to add, and so the job cannot start from scratch.
+bool only_adds(const Night& night) { return night.extends_base && !night.source_set.is_sifted(); }
+
+class RangeCutter {
+ public:
+  RangeCutter(const Night& night, double mean_bytes)
+      : night_(night), mean_bytes_(mean_bytes), sample_(night.sample), has_sample_(sample_.next()) {}
+
+  void add(size_t range, const Drift& drift) {
+    const Bounds bounds = Bounds::of_range(night_.base.version.splitters, range);
+    const bool empty = night_.base.version.range(range).parts() == 0;
+    const bool flooded = drift.added > std::max(drift.before, mean_bytes_);
+    const bool cut = flooded || drift.size > kMostOverMean * mean_bytes_;
+    // An empty range joins the one before it. One at the start joins the one after it.
+    if (range > 0 && (cut || (!empty && has_keys_))) start_range(bounds.from);
+    has_keys_ |= !empty || cut;
+    updates_ |= !empty && !flooded;
+    has_base_ |= !empty;
+    // Nothing says in which of its pieces the prefixes are.
+    if (!cut && range < night_.base_credits.size()) credit_ += night_.base_credits[range];
+
+    const double pieces = cut ? std::ceil(drift.size / mean_bytes_) : 1;
+    const double step = drift.input / pieces;
+    double passed = 0;
+    double left = drift.size;
+    for (; has_sample_ && (!bounds.to || sample_.entry().key < *bounds.to); has_sample_ = sample_.next()) {
+      const Entry& key = sample_.entry();
+      if (cut && passed >= step) {
+        // The shortest key that lies between two neighbouring samples.
+        const double size = drift.size * std::exchange(passed, 0) / drift.input;
+        size_ += size;
+        left -= size;
+        start_range(key.key.substr(0, key.lcp + 1));
+        has_keys_ = true;
+        updates_ = !empty && !flooded;
+        has_base_ = !empty;
+      }
+      passed += bytes_per_sample_ * static_cast<double>(key.count);
+    }
+    size_ += std::max(0.0, left);
+  }
+
+  Cut finish() {
+    end_range();
+    plan_.set_uses_base(true);
+    plan_.set_splitters(splitters_.stored());
+    *plan_.mutable_updates() = to_id_set(updated_);
+    return {std::move(plan_), base_slices_, saved_bytes_};
+  }
+
+ private:
+  void start_range(std::string_view from) {
+    end_range();
+    splitters_.add(from, 0);
+  }
+
+  void end_range() {
+    constexpr double kMeanWeight = 100;
+    if (only_adds(night_)) {
+      plan_.add_base_credits(credit_);
+      base_slices_ += has_base_ ? 1 : 0;
+      saved_bytes_ += updates_ ? unmoved_base_bytes(credit_) : 0;
+    }
+    if (std::exchange(updates_, false)) updated_.push_back(plan_.weights_size());
+    plan_.set_front_coded_bytes(plan_.front_coded_bytes() + static_cast<uint64_t>(size_));
+    plan_.add_weights(
+        static_cast<uint32_t>(std::min(kMeanWeight * std::exchange(size_, 0) / mean_bytes_, 1e9)) + 1);
+    has_keys_ = has_base_ = false;
+    credit_ = 0;
+  }
+
+  const Night& night_;
+  double mean_bytes_;
+  double bytes_per_sample_ = bytes_per_sample_of(night_);
+  KeyList::Cursor sample_;
+  bool has_sample_;
+  pb::Plan plan_;
+  KeyList splitters_;
+  Ids updated_;
+  uint64_t base_slices_ = 0;
+  uint64_t saved_bytes_ = 0;
+  // Of the open range.
+  double size_ = 0;
+  bool has_keys_ = false;
+  bool has_base_ = false;
+  bool updates_ = false;
+  uint64_t credit_ = 0;
+};
+
+// Every `stride` ranges of the base become one.
+Cut join_ranges(const Night& night, const std::vector<Drift>& drifts, size_t stride, uint64_t nodes) {
+  const StoredVersion& base = night.base.version;
+  Cut cut;
+  KeyList splitters;
+  for (size_t first = 0; first < drifts.size(); first += stride) {
+    if (first > 0) splitters.add(Bounds::of_range(base.splitters, first).from, 0);
+    uint64_t segments = 0;
+    double size = 0;
+    for (size_t range = first; range < std::min(first + stride, drifts.size()); ++range) {
+      segments += base.range(range).parts() > 0 ? 1 : 0;
+      size += drifts[range].size;
+    }
+    cut.base_slices += std::min(segments, nodes);
+    cut.plan.add_weights(static_cast<uint32_t>(std::min(size / 1024, 1e9)) + 1);
+    cut.plan.set_front_coded_bytes(cut.plan.front_coded_bytes() + static_cast<uint64_t>(size));
+  }
+  cut.plan.set_splitters(splitters.stored());
+  cut.plan.set_uses_base(true);
+  cut.plan.set_joins_base(true);
+  return cut;
+}
+
+// The base takes part as on a first night, where a single range always fits.
+pb::Plan plan_joined(const Night& night, const std::vector<Drift>& drifts, ClusterShape cluster,
+                     const Sizing& sizing) {
+  SourceSet with_base = night.source_set;
+  with_base.base_keys = night.base.version.totals().keys;
+  const uint64_t most_bytes = bytes_for_ranges(with_base, cluster, sizing);
+  for (size_t stride = 2;; stride *= 2) {
+    Cut cut = join_ranges(night, drifts, stride, cluster.nodes);
+    cut.plan.set_prefix_credit(with_base.prefix_credit);
+    if (stride >= drifts.size() || plan_cost_bytes(with_base, cluster, cut.plan, cut.base_slices) +
+                                           joined_names_bytes(night.base, cut.plan, cluster.nodes) <=
+                                       most_bytes)
+      return std::move(cut.plan);
+  }
+}
+
+double ratio(uint64_t one, uint64_t other) {
+  return static_cast<double>(one) / static_cast<double>(std::max<uint64_t>(1, other));
+}
+
+// Whether the input may have many keys for each of the base's, so that their numbers say nothing.
+bool has_repeats(const Night& night) {
+  return night.base.version.record.spec().layout().unique() && !night.extends_base;
+}
+
+// A few draws can miss a small share, but it is at least what the table has grown by.
+double share_of_new_keys(const Night& night) {
+  const double growth = 1 - ratio(night.base.version.totals().keys, night.source_set.input.totals().keys());
+  return std::max(night.new_share.value_or(1), has_repeats(night) ? 0 : growth);
+}
+
+// New keys go whole, as sorting bytes, and each range is paid for by the prefixes of those before it. So the
+// bound must have a third to spare, or the ranges would go one at a time.
+bool outweighs_bound(const Night& night, double new_share, ClusterShape cluster) {
+  const double scale = ratio(night.source_set.input.totals().bytes(), night.base.version.totals().bytes);
+  const double copy_bytes = static_cast<double>(night.base.copy_bytes) * (has_repeats(night) ? 1 : scale);
+  const uint64_t bound_bytes = (std::max(night.source_set.prefix_credit, night.base.prefix_sum) / 3 * 4) +
+                               (cluster.nodes * PlanBudget::kAllowanceBytes);
+  return new_share * copy_bytes > static_cast<double>(bound_bytes);
+}
+
+}  // namespace
+
+// Each goes to the owner, and on to the holder. Each holder's list for each range has its own stems.
+uint64_t joined_names_bytes(const Base& base, const pb::Plan& plan, uint64_t nodes) {
+  std::vector<pb::FileName> names;
+  for (size_t range = 0; range < base.version.items(); ++range) {
+    if (base.version.range(range).parts() > 0) names.push_back(base.version.file(range));
+  }
+  pb::SegmentNames packed = pack_names(names);
+  const uint64_t stems = std::min<uint64_t>(names.size(), nodes * plan.weights_size() * packed.stems_size());
+  packed.clear_stems();
+  return 2 * (packed.ByteSizeLong() + (kFileNameBytes * stems));
+}
+
+Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
+  constexpr const char* kTooSmall = "the job is too small to update it within the byte bound";
+  const double new_share = share_of_new_keys(night);
+  const bool outweighs = outweighs_bound(night, new_share, cluster);
+  if (!night.extends_base) {
+    if (!night.new_share) return {.why_not = kTooSmall};
+    if (new_share > kMostNewShare) return {.why_not = "most keys are new"};
+    if (outweighs) return {.why_not = "the new keys outweigh the byte bound"};
+  }
+  const std::vector<Drift> drifts = measure_drift(night);
+  double total_bytes = 1;
+  for (const Drift& drift : drifts) total_bytes += drift.size;
+  const uint64_t wanted =
+      std::min(wanted_ranges(static_cast<uint64_t>(total_bytes), cluster.nodes, cluster), night.most_ranges);
+  const uint64_t most_bytes = bytes_for_ranges(night.source_set, cluster, sizing);
+
+  // Coarser and coarser, until nothing is split.
+  pb::Plan plan;
+  uint64_t cost_bytes = 0;
+  bool affordable = false;
+  for (double mean_bytes = total_bytes / static_cast<double>(wanted);
+       !affordable && (plan.weights().empty() || mean_bytes < 4 * total_bytes); mean_bytes *= 2) {
+    RangeCutter cutter(night, mean_bytes);
+    for (size_t range = 0; range < drifts.size(); ++range) cutter.add(range, drifts[range]);
+    Cut cut = cutter.finish();
+    plan = std::move(cut.plan);
+    cost_bytes = plan_cost_bytes(night.source_set, cluster, plan, cut.base_slices);
+    affordable = cost_bytes <= most_bytes + cut.saved_bytes &&
+                 static_cast<uint64_t>(plan.weights_size()) <= std::max(drifts.size(), 2 * wanted);
+    if (static_cast<size_t>(plan.weights_size()) <= drifts.size()) break;
+  }
+  if (!affordable && !night.extends_base) return {.why_not = kTooSmall};
+  const uint64_t input_bytes = night.source_set.front_coded_bytes;
+  if (!affordable && only_adds(night)) {
+    if (night.may_join) return {plan_joined(night, drifts, cluster, sizing)};
+    return {.wanted_bytes = 2 * (cost_bytes + input_bytes)};
+  }
+
+  plan.set_changed_bytes(static_cast<uint64_t>(new_share * static_cast<double>(input_bytes)) +
+                         night.source_set.dropped_list_bytes);
+  // Changes that fit may be paid for by the credit, beyond the surplus. A plan that the base's holders had to
+  // prove needs that surplus.
+  const uint64_t credit = night.source_set.prefix_credit;
+  plan.set_changes_fit(only_adds(night) && night.base_credits.empty() &&
+                       input_bytes < credit / 2 + std::min(credit, night.base.prefix_sum));
+  plan.set_by_heads(only_adds(night) && !plan.changes_fit() && outweighs);
+  plan.set_prefix_credit(credit);
+  return {plan};
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,47 @@
+#include "job/scheduling/coverage.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace prefixsort {
+namespace {
+
+// Longer lists would cost the leader ranges x sources.
+constexpr size_t kMostListed = 32;
+
+}  // namespace
+
+Coverage::Coverage(const SourceSet& source_set, const KeyList& splitters)
+    : all_(source_set.set), sources_(source_set.extents.size()) {
+  std::vector<std::pair<size_t, size_t>> spans;  // each source's first and last range
+  std::vector<int64_t> counts(splitters.size() + 2);
+  for (const SourceSet::Extent& extent : source_set.extents) {
+    const auto [first, last] =
+        spans.emplace_back(splitters.count_while([&](std::string_view key) { return key <= extent.first; }),
+                           splitters.count_while([&](std::string_view key) {
+                             return key.substr(0, extent.last.size()) <= extent.last;
+                           }));
+    ++counts[first];
+    --counts[last + 1];
+  }
+  std::partial_sum(counts.begin(), counts.end(), counts.begin());
+
+  for (uint32_t range = 0; range <= splitters.size(); ++range) {
+    const auto count = static_cast<size_t>(counts[range]);
+    const bool listed = count <= kMostListed && count < sources_;
+    if (listed) few_[range];
+    slices_ += listed ? count : sources_;
+  }
+  for (size_t position = 0; position < sources_; ++position) {
+    const auto end = few_.upper_bound(spans[position].second);
+    for (auto at = few_.lower_bound(spans[position].first); at != end; ++at)
+      at->second.push_back(source_set.sources[position]);
+  }
+}
+
+pb::IdSet Coverage::sources_to_ask(uint32_t range) const {
+  const auto found = few_.find(range);
+  return found == few_.end() ? all_ : to_id_set(found->second);
+}
+
+}  // namespace prefixsort

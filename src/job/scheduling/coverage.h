@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "exchange/planning/key_list.h"
+#include "job/scheduling/source_set.h"
+
+namespace prefixsort {
+
+// Which sources of a source set can have keys in which ranges, going by their first and last keys.
+// With shuffled input that is all in all. With sorted input, a range has one source or two.
+class Coverage {
+ public:
+  Coverage(const SourceSet& source_set, const KeyList& splitters);
+
+  // The source set of one range's attempts. It may leave out sources that have no keys there.
+  pb::IdSet sources_to_ask(uint32_t range) const;
+  // Those of a range that has few. Otherwise none.
+  Ids listed(uint32_t range) const { return few_.contains(range) ? few_.at(range) : Ids(); }
+  // How many are asked.
+  uint32_t slices(uint32_t range) const { return few_.contains(range) ? few_.at(range).size() : sources_; }
+  uint64_t slices() const { return slices_; }
+
+ private:
+  pb::IdSet all_;
+  size_t sources_;
+  std::map<size_t, Ids> few_;  // the sources of each range that has few
+  uint64_t slices_ = 0;
+};
+
+}  // namespace prefixsort

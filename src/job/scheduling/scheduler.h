@@ -1,0 +1,161 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <set>
+
+#include "job/copies/copy_checks.h"
+#include "job/scheduling/coverage.h"
+#include "job/scheduling/node_health.h"
+#include "job/scheduling/safety.h"
+
+namespace prefixsort {
+
+// Hands ranges to owners on demand, races the slow ones, and has each finished range made safe.
+class Scheduler {
+ public:
+  Scheduler(JobSetting& job, const pb::Plan& plan);
+
+  // Prices the ranges by these sources. Attempts that a new leader takes over need that too.
+  void set_sources(const SourceSet& source_set);
+  // Without a source set, only what is finished already is seen to.
+  void advance(const SourceSet* source_set);
+  // Waits for an attempt that an earlier command has started.
+  void resume(const OwnedAttempt& found);
+  // Stops the attempts that still need the origin.
+  void stop_waiting_for(NodeId origin);
+  // An owner has run out of allowance. Returns whether it gets this much more.
+  bool extend(uint64_t attempt, uint64_t bytes);
+  // Why no range can move just now, or nothing if some can.
+  std::string obstacle() const;
+  // The last node whose disk has kept it from serving a slice, or kNoNode.
+  NodeId full_origin() const { return full_origin_; }
+  void stop_attempts();
+  // Those that were finished, but cannot be had back without the nodes that are down, and this one.
+  Ids lost_ranges(NodeId doubted) const;
+
+  bool needs_source_set() const { return !pending_.empty() || !pending_updates_.empty(); }
+  bool all_safe() const { return safe_ranges_ == ranges_.size() && unchecked_.empty(); }
+  // The sources that the commit waits for.
+  size_t unsynced_sources() const;
+  Ids winners() const;
+  // For each range whose keys have not changed, the base's segment, which the new version shares.
+  std::map<uint32_t, pb::FileName> shared_segments() const;
+  const KeyList& splitters() const { return splitters_; }
+  bool busy(NodeId node) const { return node < load_.size() && load_[node] > 0; }
+  uint32_t kept_ranges() const;  // whose winner an earlier leader started
+  double share_done() const { return static_cast<double>(safe_weight_) / static_cast<double>(total_weight_); }
+  uint32_t races() const { return races_; }
+  const NodeHealth& health() const { return health_; }
+
+ private:
+  struct Work {
+    uint32_t range = 0;
+    uint64_t attempt = 0;
+    NodeId node = kNoNode;
+    int64_t started_ms = 0;
+    bool is_attempt = false;  // so it holds a slot
+    bool called_off = false;
+    bool protects = false;
+    bool updates = false;
+    bool starved = false;  // it waits for more allowance
+  };
+  struct Range {
+    uint64_t weight = 1;
+    uint32_t turn = 0;        // its place in the queue
+    uint64_t winner = 0;      // an attempt that is safe now
+    std::vector<Work*> work;  // the oldest first
+    unsigned failures = 0;
+    NodeId failed_on = kNoNode;  // of its base's holders, the other then goes first
+    bool failed_on_disk = false;
+    bool protects_by_copy =
+        false;  // a disk has refused its recovery file, and a copy needs no room at the owner
+    unsigned races = 0;
+    bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
+    bool by_heads = false;  // see scheduler_updates.cpp
+    std::optional<Base::Overlap> base;
+    unsigned failed_recoveries = 0;
+    int64_t recovery_due_ms = 0;
+    pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
+  };
+
+  void review(uint32_t number);
+  void recover(bool has_source_set);
+  bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
+  void call_off(Work& work);
+  Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
+  void settle(const Work& work, const Outcome& outcome);
+  // Returns false if the budget cannot pay.
+  bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
+  NodeId choose_recovery_target(uint32_t number, NodeId owner);
+  void hand_out(const SourceSet& source_set);
+  std::vector<NodeId> owners(unsigned slots) const;
+  unsigned update_slots(const SourceSet& source_set) const;
+  std::vector<std::pair<double, uint32_t>> last_ranges() const;
+  void race(const SourceSet& source_set);
+  bool may_own(NodeId node) const;
+  unsigned slots_taken(NodeId node) const;
+
+  // See scheduler_updates.cpp.
+  void hand_out_updates(const SourceSet& source_set);
+  void list_updates();
+  void update_by_heads(uint32_t number);
+  const std::vector<NodeId>& base_holders(uint32_t number) const;
+  NodeId base_partner(uint32_t number, NodeId owner) const;
+  bool is_unchanged(uint32_t number, uint64_t attempt) const;
+  void check_base(uint32_t number);
+  void fail_if_base_is_lost(uint32_t base_range);
+  bool awaits_base_copy(const Range& range);
+  void fail_if_base_has_no_room();
+  bool may_spend_on_update(uint64_t bytes) const;
+  std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
+  void add_base(uint32_t number, NodeId owner, pb::RunRange& run) const;
+
+  JobSetting& job_;
+  const pb::Plan& plan_;
+  SafetyJudge judge_;
+  KeyList splitters_;
+  uint64_t total_weight_;
+  std::optional<Ids> sources_;
+  Coverage coverage_{{}, splitters_};  // by those
+  NodeHealth health_{job_};
+  bool mirror_first_;
+  std::vector<Range> ranges_;
+  bool unpaid_ = false;                 // a pending range has had to wait for the budget in this turn
+  std::vector<uint32_t> queue_;         // ranges, largest first
+  int64_t within_share_ms_ = 0;         // when a range last went to a node that had room for it
+  std::set<uint32_t> pending_;          // places in the queue
+  std::set<uint32_t> pending_updates_;  // likewise
+  struct Held {
+    std::deque<uint32_t> first;  // places of the pending updates that this node is the best holder for
+    std::deque<std::pair<uint32_t, NodeId>> second;  // and of those that it can take over from that node
+  };
+  std::vector<Held> held_;  // by node
+  int64_t next_listing_ms_ = 0;
+  uint64_t base_keys_ = 0;
+  unsigned stalls_ = 0;        // of updates, for want of bytes
+  bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
+  NodeId full_origin_ = kNoNode;
+  NodeId unable_holder_ = kNoNode;  // or for a copy, since this one's disk has failed it
+  int64_t began_ms_ = job_.now_ms();
+  CopyChecks checks_{job_.world};
+  std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read
+  std::set<uint32_t> to_review_;
+  std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
+  std::list<Work> work_;                                             // the oldest first
+  std::vector<OwnedAttempt> unheard_;                                // attempts whose owners went down
+  std::vector<uint64_t> received_;                                   // by node, in weights
+  std::vector<unsigned> load_;                                       // by node
+  std::tuple<uint64_t, uint64_t, uint64_t, bool, bool> reviewed_versions_;
+  int64_t unsafe_ms_ = job_.now_ms();  // when some range last was
+  bool awaits_input_ = false;          // so the job cannot end before a node returns
+  size_t safe_ranges_ = 0;
+  uint64_t safe_weight_ = 0;
+  uint64_t last_attempt_ = 0;
+
+  uint32_t races_ = 0;
+  int64_t next_race_ms_ = 0;
+};
+
+}  // namespace prefixsort

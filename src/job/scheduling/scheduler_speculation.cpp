@@ -1,0 +1,93 @@
+// Work that may prove needless: races, and doing without a straggler.
+
+#include <algorithm>
+#include <cmath>
+
+#include "job/scheduling/scheduler.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+// The ranges that may be raced, each with the time that it is likely to need yet, the longest first.
+std::vector<std::pair<double, uint32_t>> Scheduler::last_ranges() const {
+  constexpr unsigned kMostRaces = 2;
+  std::set<NodeId> working;
+  for (const Work& work : work_) working.insert(work.node);
+  const bool quiet = working.size() <= std::max<size_t>(1, load_.size() / 4);
+  std::vector<std::pair<double, uint32_t>> found;
+  std::vector<uint64_t> weight_ahead(load_.size());  // an owner works on its oldest range first
+  for (const Work& work : work_) {
+    const Range& range = ranges_[work.range];
+    if (work.is_attempt) weight_ahead[work.node] += range.weight;
+    // A racer would wait on the same origin, and add to its load. But a few owners may just have bad links.
+    const bool held_up = !quiet && health_.holdup() != kNoNode && health_.holdup() != work.node;
+    if (range.winner != 0 || &work != range.work.back() || range.races == kMostRaces || held_up) continue;
+    // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
+    double left_ms = quiet ? static_cast<double>(job_.now_ms() - work.started_ms) / job_.range_slots : 0;
+    if (work.is_attempt) left_ms = health_.busy_for_ms(work.node, weight_ahead[work.node]);
+    found.emplace_back(job_.picker.slow(work.node) ? INFINITY : left_ms, work.range);
+  }
+  std::ranges::sort(found, std::greater());
+  return found;
+}
+
+// The range that would end last is raced, for as long as an idle node would finish it sooner.
+void Scheduler::race(const SourceSet& source_set) {
+  constexpr double kLeastGainMs = 1000;
+  next_race_ms_ = job_.now_ms() + survey_ms(load_.size());
+  if (!health_.measured()) return;
+  std::vector<NodeId> racers = owners(job_.range_slots);
+  std::erase_if(racers, [&](NodeId node) { return load_[node] > 0 || health_.is_strained(node); });
+  if (racers.empty()) return;
+  std::ranges::sort(racers, {}, [&](NodeId node) { return health_.range_ms(node, 0); });
+  for (const auto& [left_ms, number] : last_ranges()) {
+    Range& range = ranges_[number];
+    const auto racer = std::ranges::find_if(racers, [&](NodeId node) {
+      return std::ranges::count(range.work, node, &Work::node) == 0 &&
+             (!range.updates || std::ranges::count(base_holders(number), node) > 0);
+    });
+    if (racer == racers.end()) continue;
+    // An update mostly waits for the origins, and so would its racer, however idle it is.
+    const double race_ms =
+        std::max(health_.range_ms(*racer, range.weight), range.updates ? health_.usual_attempt_ms() : 0);
+    if (left_ms < kLeastGainMs + race_ms) return;
+    if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
+      continue;
+    ++range.races;
+    ++races_;
+    racers.erase(racer);
+  }
+}
+
+void Scheduler::stop_waiting_for(NodeId origin) {
+  std::set<NodeId> owners;
+  for (Work& work : work_) {
+    if (!work.is_attempt || !job_.world.up(work.node)) continue;
+    // A straggler's own ranges may no longer need its keys.
+    if (work.node == origin) call_off(work);
+    owners.insert(work.node);
+  }
+  for (const NodeId owner : owners)
+    job_.commands.emplace_back(owner).request.mutable_cancel()->add_needing(origin);
+}
+
+Ids Scheduler::lost_ranges(NodeId doubted) const {
+  World world = job_.world;
+  if (doubted != kNoNode) world.nodes[doubted].up = false;
+  SafetyJudge judge(world, job_.files);
+  Ids lost;
+  for (const auto& [range, attempts] : job_.files.attempts_of_range) {
+    const auto is_lost = [&](uint64_t attempt) { return judge.assess(attempt).safety == Safety::kLost; };
+    if (!attempts.empty() && std::ranges::all_of(attempts, is_lost)) lost.push_back(range);
+  }
+  return lost;
+}
+
+void Scheduler::stop_attempts() {
+  for (Work& work : work_) {
+    job_.picker.note_cut(work.node, job_.world.nodes[work.node].cut_from);
+    call_off(work);
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,388 @@
+#include "job/scheduling/sourcing.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "job/planning/object_shares.h"
+#include "job/planning/sifting.h"
+#include "job/planning/sizing.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+// The bound on sorting bytes has room for this many sorts a node. The budget pays for more.
+constexpr uint64_t kFreeGenerations = 3;
+
+std::string describe_unconfirmed(const JobSetting& job) {
+  return fmt::format(
+      "too few other machines have seen the files that {} lists for {}; check the nodes' mounts",
+      job.world.nodes.at(job.input.listings(0).node()).name, job.record.spec().input());
+}
+
+}  // namespace
+
+// A mount may be absent or stale, so it takes two machines, and more than those that may see other files.
+bool Sourcing::Votes::suffice() const {
+  const auto doubts = std::ranges::count_if(open, [&](uint32_t machine) { return !same.contains(machine); });
+  return same.size() >= 2 && std::cmp_greater(same.size(), doubts);
+}
+
+std::optional<Sourcing::Votes> Sourcing::unconfirmed() const {
+  if (!splits_.shared() || job_.input.listings().empty() || job_.plan || !members_.empty())
+    return std::nullopt;
+  const World& world = job_.world;
+  Votes votes{.same = {world.machine(job_.input.listings(0).node())}};
+  for (const NodeId node : job_.sort_ms | std::views::keys) votes.same.insert(world.machine(node));
+  for (const uint64_t source : job_.files.sources | std::views::keys)
+    votes.same.insert(world.machine(origin_of(source)));
+  for (const uint64_t source : sorts_ | std::views::keys) {
+    if (world.up(origin_of(source))) votes.open.insert(world.machine(origin_of(source)));
+  }
+  for (NodeId node = 0; node < job_.nodes(); ++node) {
+    if ((world.keeps(node) && world.nodes[node].input_hangs) || job_.failed_readers.contains(node))
+      votes.open.insert(world.machine(node));
+  }
+  return votes.suffice() ? std::nullopt : std::optional(votes);
+}
+
+bool Sourcing::readable(uint64_t source) const {
+  const auto found = job_.files.sources.find(source);
+  if (found == job_.files.sources.end() || (found->second.has_sifted() && job_.needs_all_keys)) return false;
+  if (found->second.input().totals().keys() == 0) return true;  // nobody will ever ask for it
+  const NodeId origin = origin_of(source);
+  return job_.world.up(origin) && (!job_.picker.slow(origin) || !splits_to_replace(origin));
+}
+
+std::optional<NodeId> Sourcing::other_holder(uint64_t split, NodeId node) const {
+  for (const NodeId holder : splits_.holders(split)) {
+    if (holder != node && job_.world.up(holder) && !job_.picker.slow(holder)) return holder;
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> Sourcing::splits_to_replace(NodeId node) const {
+  size_t count = 0;
+  for (const auto& [source, metadata] : job_.files.sources) {
+    for (const uint64_t split : origin_of(source) == node ? to_ids(metadata.splits()) : Ids()) {
+      if (!splits_.shared() && !other_holder(split, node)) return std::nullopt;
+      ++count;
+    }
+  }
+  return count;
+}
+
+Sourcing::Cover Sourcing::cover(bool newest_first) const {
+  Ids candidates;
+  for (const auto& [id, metadata] : job_.files.sources) candidates.push_back(id);
+  if (newest_first) std::ranges::reverse(candidates);
+  Cover result{.covered = std::vector<bool>(splits_.count())};
+  for (const uint64_t source : candidates) {
+    if (!readable(source)) continue;
+    const Ids splits = to_ids(job_.files.sources.at(source).splits());
+    if (std::ranges::any_of(splits, [&](uint64_t split) { return result.covered.at(split); })) continue;
+    for (const uint64_t split : splits) result.covered[split] = true;
+    result.splits += splits.size();
+    result.sources.push_back(source);
+  }
+  return result;
+}
+
+SourceSet Sourcing::line_up(Ids sources) const {
+  SourceSet source_set;
+  Totals totals;
+  source_set.input.set_header_lines(splits_.dropped_headers().keys);
+  source_set.input.set_header_bytes(splits_.dropped_headers().bytes);
+  std::ranges::sort(sources);
+  for (const uint64_t source : sources) {
+    const pb::SourceMetadata& metadata = job_.files.sources.at(source);
+    totals += to_totals(metadata.input().totals());
+    source_set.input = with_dropped_lines(source_set.input, metadata.input());
+    source_set.front_coded_bytes += metadata.front_coded_bytes();
+    source_set.prefix_credit += metadata.prefix_credit();
+    source_set.split_list_bytes += metadata.splits().ByteSizeLong();
+    if (metadata.input().totals().keys() == 0) continue;
+    source_set.sources.push_back(source);
+    source_set.extents.push_back({metadata.first_key(), metadata.last_key(), metadata.front_coded_bytes()});
+  }
+  *source_set.input.mutable_totals() = to_message(totals);
+
+  source_set.set = to_id_set(source_set.sources);
+  return source_set;
+}
+
+void Sourcing::adopt(Ids sources) {
+  if (const std::string object = find_damaged_object(job_.files, sources); !object.empty()) {
+    job_.failure = fmt::format(
+        "{} was damaged on its way from the server: the ranges that the nodes read differ from the whole; "
+        "check each node's network and any cache",
+        object);
+    return;
+  }
+  source_set_ = line_up(sources);
+  if (!accept_sifted(job_, *source_set_)) {
+    job_.needs_all_keys = true;
+    source_set_.reset();
+    return look_again();
+  }
+  members_ = std::move(sources);
+  most_stand_ins_ = SIZE_MAX;
+  for (const auto& [source, sort] : sorts_) job_.call_off(origin_of(source), source);
+  sorts_.clear();
+}
+
+// A node that stands in for a lost one has two sources, and each costs a slice of every range. If the job
+// could then not afford its base's ranges, such nodes sort their splits again as one. Returns true meanwhile.
+bool Sourcing::join_sources(const Ids& sources) {
+  if (!job_.base || job_.extends_base() || job_.plan) return false;
+  if (first_joined_source_ == 0) {
+    const SourceSet found = line_up(sources);
+    if (plan_cost_bytes(found, job_.shape(), job_.base->plan) <=
+        bytes_for_ranges(found, job_.shape(), size_job(found, job_.shape())))
+      return false;
+    std::map<NodeId, Ids> shares;
+    std::map<NodeId, unsigned> counts;
+    for (const uint64_t source : found.sources) {
+      ++counts[origin_of(source)];
+      for (const uint64_t split : to_ids(job_.files.sources.at(source).splits()))
+        shares[origin_of(source)].push_back(split);
+    }
+    std::erase_if(shares, [&](const auto& share) { return counts[share.first] == 1; });
+    if (shares.empty()) return false;
+    for (auto& [node, splits] : shares) std::ranges::sort(splits);
+    first_joined_source_ = source_id(job_.epoch, generation_ + 1, 0);
+    start_sorts(std::move(shares));
+  }
+  return std::any_of(sorts_.lower_bound(first_joined_source_), sorts_.end(),
+                     [&](const auto& sort) { return job_.world.nodes[origin_of(sort.first)].can_sort(); });
+}
+
+void Sourcing::assign(std::vector<bool> covered) {
+  // No other node has its own files, so a disk that has failed is waited for too.
+  const auto hangs = [&](NodeId node) {
+    const NodeView& view = job_.world.nodes[node];
+    return !view.can_sort() || (splits_.local() && view.up && view.disk_failed);
+  };
+  std::vector<bool> overdue(job_.nodes());
+  for (const auto& [source, sort] : sorts_) {
+    if (sort.overdue || hangs(origin_of(source))) {
+      overdue[origin_of(source)] = true;
+    } else {
+      for (const uint64_t split : sort.splits) covered[split] = true;
+    }
+  }
+  Ids open;
+  for (uint64_t split = 0; split < covered.size(); ++split) {
+    if (!covered[split]) open.push_back(split);
+  }
+  if (open.empty()) return;
+
+  std::vector<NodeId> anyone;
+  std::set<NodeId> hung;  // and no other node can read in their place
+  for (NodeId node = 0; node < job_.nodes() && splits_.shared(); ++node) {
+    if (hangs(node)) {
+      hung.insert(node);
+    } else if (job_.picker.usable(node) && !overdue[node] && !job_.failed_readers.contains(node)) {
+      anyone.push_back(node);
+    }
+  }
+  // Machines that have seen the files get only their part of the first round, so that work is left for others
+  // to confirm them by. None gets any while that would not be enough.
+  const std::optional<Votes> votes = unconfirmed();
+  if (votes) {
+    Votes hoped = *votes;
+    for (const NodeId node : anyone) hoped.same.insert(job_.world.machine(node));
+    std::erase_if(anyone, [&](NodeId node) {
+      return !hoped.suffice() ||
+             (open.size() < covered.size() && votes->same.contains(job_.world.machine(node)));
+    });
+  }
+  if (!anyone.empty()) hung.clear();
+  if (open.size() < covered.size()) anyone.resize(std::min(anyone.size(), most_stand_ins_));
+  std::map<NodeId, Ids> shares;
+  std::vector<uint64_t> load(job_.nodes());
+  Ids unreadable;
+  for (size_t at = 0; at < open.size(); ++at) {
+    std::vector<NodeId> readers = splits_.holders(open[at]);
+    if (!anyone.empty()) readers = {anyone[at * anyone.size() / open.size()]};
+    std::erase_if(readers, [&](NodeId node) { return !job_.world.up(node) && !hangs(node); });
+    if (readers.empty()) unreadable.push_back(open[at]);
+    if (std::ranges::all_of(readers, hangs)) hung.insert(readers.begin(), readers.end());
+    std::erase_if(readers,
+                  [&](NodeId node) { return hangs(node) || overdue[node] || !job_.picker.rested(node); });
+    if (readers.empty() || !splits_.fixed(open[at])) continue;
+    const NodeId reader = std::ranges::min(readers, {}, [&](NodeId node) {
+      return std::tuple(job_.picker.slow(node), splits_.wanted_reader(open[at]) != node, load[node]);
+    });
+    load[reader] += splits_.weight(open[at]);
+    shares[reader].push_back(open[at]);
+  }
+  // Late listings wait for every node, even one whose source has no keys.
+  if (splits_.local() && !std::ranges::all_of(open, std::bind_front(&Splits::fixed, &splits_))) {
+    for (uint64_t split = 0; split < covered.size(); ++split) {
+      if (covered[split] && !job_.world.up(splits_.holders(split).front())) unreadable.push_back(split);
+    }
+  }
+  if (!unreadable.empty()) job_.blocked = votes ? describe_unconfirmed(job_) : splits_.describe(unreadable);
+  if (!hung.empty()) job_.blocked = job_.describe_hangs(hung);
+
+  // Sorts take turns on each node, so a job that waits may do what it can. The last ones need a place.
+  if (!shares.empty() && (job_.has_place || !job_.blocked.empty())) start_sorts(std::move(shares));
+}
+
+void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
+  uint64_t price_bytes = 0;
+  uint64_t names_bytes = 0;
+  for (const auto& [node, splits] : shares) {
+    // Nodes that report in one by one get their first sorts late.
+    if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) {
+      names_bytes += splits_.blank_names_bytes(node, splits);
+    } else {
+      price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * PlanBudget::kTaskBytes);
+    }
+  }
+  price_bytes += names_bytes - std::min(names_bytes, free_names_bytes_);
+  if (!job_.budget.pay(price_bytes)) {
+    job_.short_of_bytes = true;
+    if (sorts_.empty() && job_.blocked.empty()) job_.blocked = kUnpaid;
+    return;
+  }
+  free_names_bytes_ -= std::min(names_bytes, free_names_bytes_);
+  ++generation_;
+  const bool sifts = can_sift(job_);
+  for (auto& [node, splits] : shares) {
+    sorters_.insert(node);
+    const uint64_t source = source_id(job_.epoch, generation_, node);
+    NodeCommand& command = job_.commands.emplace_back(node);
+    *command.request.mutable_sort_splits() = splits_.sort_command(source, splits);
+    if (sifts) command.request.mutable_sort_splits()->set_sift_by_job(job_.record.base_job());
+    command.settled = std::bind_front(&Sourcing::settle_sort, this, source);
+    Sort& sort = sorts_[source] = {.splits = std::move(splits), .started_ms = job_.now_ms()};
+    for (const uint64_t split : sort.splits) sort.weight += static_cast<double>(splits_.weight(split));
+  }
+}
+
+void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
+  const auto entry = sorts_.extract(source);
+  if (!entry) return;  // it was called off
+  const Sort& sort = entry.mapped();
+  if (splits_.shared() && outcome.error && outcome.error->fault() == Fault::kBadInput &&
+      !job_.failed_readers.note_sort(origin_of(source), sort.splits)) {
+    job_.disturbed = true;
+    return look_again();
+  }
+  job_.note_failure(outcome, origin_of(source), failures_[sort.splits.front()]);
+  if (outcome.error) return;
+  job_.sort_ms.try_emplace(origin_of(source), job_.now_ms() - sort.started_ms);
+  ms_per_weight_.push_back(static_cast<double>(job_.now_ms() - sort.started_ms) / sort.weight);
+}
+
+// The sources whose sorts take far longer than the rest did, once few are left.
+Ids Sourcing::late_sorts() const {
+  if (ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return {};
+  std::vector<double> paces = ms_per_weight_;
+  const auto middle = paces.begin() + (std::ssize(paces) / 2);
+  std::ranges::nth_element(paces, middle);
+  Ids late;
+  for (const auto& [source, sort] : sorts_) {
+    const int64_t limit_ms =
+        static_cast<int64_t>(2 * *middle * sort.weight) + (silence_limit_ms(job_.nodes()) / 2);
+    if (job_.now_ms() - sort.started_ms > limit_ms) late.push_back(source);
+  }
+  return late;
+}
+
+// Others race the late sorts, if they can read their splits.
+void Sourcing::mark_overdue() {
+  if (splits_.local() || (job_.crashed.empty() && generation_ >= kFreeGenerations)) return;
+  if (unconfirmed()) return;  // those that have ended may not take over
+  // One race at a time: if the racers are as slow, the input is to blame.
+  if (std::ranges::any_of(sorts_, [](const auto& entry) { return entry.second.overdue; })) return;
+  for (const uint64_t source : late_sorts()) {
+    Sort& sort = sorts_.at(source);
+    sort.overdue = splits_.shared() || std::ranges::all_of(sort.splits, [&](uint64_t split) {
+                     return other_holder(split, origin_of(source)).has_value();
+                   });
+  }
+}
+
+std::set<NodeId> Sourcing::sorters(bool late) const {
+  std::set<NodeId> nodes;
+  for (const uint64_t source : late_sorts()) nodes.insert(origin_of(source));
+  for (const auto& [source, sort] : sorts_) {
+    if (!late || sort.overdue) nodes.insert(origin_of(source));
+  }
+  return nodes;
+}
+
+void Sourcing::sync_sources() {
+  if (job_.may_use_base()) return;
+  for (const auto& [source, metadata] : job_.files.sources) {
+    const NodeId origin = origin_of(source);
+    if (metadata.durable() || !job_.world.up(origin) || !syncing_.insert(source).second) continue;
+    NodeCommand& command = job_.commands.emplace_back(origin);
+    *command.request.mutable_sync_source() = file_name(job_.record.id(), pb::KIND_SOURCE, source);
+    command.settled = [=, this](const Outcome& outcome) {
+      syncing_.erase(source);
+      job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
+      if (outcome.error)
+        job_.budget.charge(PlanBudget::kTaskBytes);  // the failures are few before the job fails
+    };
+  }
+}
+
+void Sourcing::advance(bool wanted) {
+  // Each look costs a pass over all sources, and while a large cluster sorts they arrive by the thousand.
+  uint64_t chunks_version = 0;
+  for (const LoadedInput& load : job_.loads) chunks_version += load.files->inputs_version;
+  const std::tuple versions(job_.world.version, job_.files.inputs_version, chunks_version,
+                            job_.input.listings_size());
+  const bool changed = versions != seen_versions_ && (source_set_ || sorts_.size() < 16);
+  if (!changed && job_.now_ms() < next_look_ms_) return;
+  seen_versions_ = versions;
+  next_look_ms_ = job_.now_ms() + survey_ms(job_.nodes());
+  job_.blocked.clear();
+  sync_sources();
+  // More sources cost more slices, so a job that is short of bytes goes back to its first ones if it can.
+  if (source_set_ && generation_ > 1 && job_.budget.surplus_bytes() < 0) {
+    Cover first = cover(false);
+    if (first.splits == splits_.count() && first.sources.size() < members_.size())
+      adopt(std::move(first.sources));
+  }
+  if (source_set_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
+  job_.disturbed |= source_set_.has_value();
+  source_set_.reset();
+
+  Cover newest = cover(true);
+  Cover best = newest.splits == splits_.count() ? newest : cover(false);
+  splits_sorted_ = std::max(newest.splits, best.splits);
+  if (best.splits == splits_.count()) {
+    job_.lacks_removals = false;  // other sorts had them
+    if (unconfirmed())
+      job_.blocked = describe_unconfirmed(job_);
+    else if (!join_sources(best.sources))
+      adopt(std::move(best.sources));
+    return;
+  }
+  can_replace_ = true;
+  for (uint64_t split = 0; split < splits_.count() && !splits_.shared(); ++split)
+    can_replace_ &= newest.covered[split] || other_holder(split, kNoNode).has_value();
+  if (members_.empty() && (newest.splits > 0 || job_.plan)) {
+    // A leader that has taken over must price the job by the sources that it has seen, or else by the plan.
+    SourceSet seen = line_up(newest.sources);
+    if (newest.splits > 0)
+      seen.front_coded_bytes = seen.front_coded_bytes / newest.splits * splits_.count();
+    else if (job_.plan)
+      seen.front_coded_bytes =
+          job_.extends_base() ? job_.plan->changed_bytes() : job_.plan->front_coded_bytes();
+    job_.budget.set_sources(seen, job_.shape(), {});
+  }
+  if (wanted && job_.awaits_removals()) {
+    job_.blocked = job_.describe_absent_removals();
+  } else if (wanted && job_.awaited.empty()) {
+    mark_overdue();
+    assign(newest.covered);
+  }
+}
+
+}  // namespace prefixsort

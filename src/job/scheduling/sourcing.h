@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "job/planning/splits.h"
+#include "job/scheduling/source_set.h"
+
+namespace prefixsort {
+
+// Has the input sorted, and sorted again wherever a source is lost or slow, so that there is a source set.
+class Sourcing {
+ public:
+  explicit Sourcing(JobSetting& job) : job_(job), splits_(job) {}
+
+  // `wanted` is whether any range still needs a source set.
+  void advance(bool wanted);
+  // For a change that no version shows.
+  void look_again() { next_look_ms_ = 0; }
+  // How many nodes may sort shared splits again, until there is a new source set.
+  void set_most_stand_ins(size_t count) { most_stand_ins_ = count; }
+
+  const std::optional<SourceSet>& source_set() const { return source_set_; }
+  const Ids& members() const { return members_; }
+  // How many splits the node has sorted, if all of them could be sorted elsewhere.
+  std::optional<size_t> splits_to_replace(NodeId node) const;
+  // Whether the splits that are missing now could be.
+  bool can_replace() const { return can_replace_; }
+  // The nodes that are sorting, or only those that are taking far longer than others did.
+  std::set<NodeId> sorters(bool late = false) const;
+  size_t splits() const { return splits_.count(); }
+  size_t splits_sorted() const { return splits_sorted_; }
+
+ private:
+  struct Sort {
+    Ids splits;
+    double weight = 1;
+    int64_t started_ms = 0;
+    bool overdue = false;  // others have been given its splits too
+  };
+  struct Cover {
+    Ids sources;
+    std::vector<bool> covered;
+    size_t splits = 0;
+  };
+
+  // Of machines, on the listing of shared input.
+  struct Votes {
+    std::set<uint32_t> same;  // the lister's, and those whose sorts have found the same files
+    std::set<uint32_t> open;  // that hang, have failed or are still sorting
+
+    bool suffice() const;
+  };
+
+  // Nothing once they suffice.
+  std::optional<Votes> unconfirmed() const;
+  bool readable(uint64_t source) const;
+  std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
+  Cover cover(bool newest_first) const;
+  SourceSet line_up(Ids sources) const;
+  void adopt(Ids sources);
+  bool join_sources(const Ids& sources);
+  void assign(std::vector<bool> covered);
+  void start_sorts(std::map<NodeId, Ids> shares);
+  Ids late_sorts() const;
+  void settle_sort(uint64_t source, const Outcome& outcome);
+  void mark_overdue();
+  void sync_sources();
+
+  JobSetting& job_;
+  Splits splits_;
+  Ids members_;  // of the source set, with the empty sources
+  std::optional<SourceSet> source_set_;
+  size_t splits_sorted_ = 0;
+  bool can_replace_ = true;
+  size_t most_stand_ins_ = SIZE_MAX;
+  std::map<uint64_t, Sort> sorts_;         // by source
+  std::set<uint64_t> syncing_;             // sources
+  std::set<NodeId> sorters_;               // that have been given a sort
+  std::map<uint64_t, unsigned> failures_;  // by split
+  std::vector<double> ms_per_weight_;      // of finished sorts
+  uint64_t generation_ = 0;
+  // For naming chunks of blank lines. Such keys need little else of the nodes' allowances.
+  uint64_t free_names_bytes_ = job_.record.nodes() * PlanBudget::kAllowanceBytes / 2;
+  uint64_t first_joined_source_ = 0;  // sources are joined once at most
+  std::tuple<uint64_t, uint64_t, uint64_t, int> seen_versions_;
+  int64_t next_look_ms_ = 0;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,71 @@
+#include "leader/jobs/running_job.h"
+
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+// A key that shares under two bytes with the one before it earns the planner nothing, and the base's slices
+// may run into debt as a source's do.
+constexpr uint64_t kBaseDebtBytes = 512 << 10;
+
+std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const pb::JobRecord& record) {
+  if (record.base_job() == 0) return std::nullopt;
+  const StoredVersion& version = tables.repairer(record.base_job()).subject();
+  const auto report =
+      context.records.get<pb::Report>("report", record.base_job()).value_or(version.record.summary());
+  // Its D counted the repeats that -u then dropped, and those whole.
+  const uint64_t lost_bytes =
+      kBaseDebtBytes + (2 * (report.input().totals().bytes() - report.kept().bytes()));
+  uint64_t copy_bytes = 0;
+  for (int range = 0; range < version.manifest.ranges_size(); ++range) {
+    if (const std::vector<NodeId>& holders = version.holders(range); !holders.empty())
+      copy_bytes += context.files.bytes_of_copy(holders.back(), version.file(range));
+  }
+  return Base{version, context.records.get<pb::Plan>("plan", record.base_job()).value_or(pb::Plan()),
+              report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes), copy_bytes,
+              [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); }};
+}
+
+JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
+                       bool inherited) {
+  const auto& cluster = context.host.cluster;
+  const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
+  std::vector<LoadedInput> loads;
+  for (const uint64_t load : context.records.loads_of(record)) {
+    if (const auto dataset = context.records.get<pb::Dataset>("chunks", load))
+      loads.push_back({load, *dataset, &context.files.of_job(load)});
+  }
+  return {.record = record,
+          .loads = std::move(loads),
+          .chunks = context.records.get<pb::Dataset>("chunks", record.id()).value_or(pb::Dataset()),
+          .epoch = context.records.term().epoch(),
+          .range_slots =
+              record.spec().optimize_cpu() ? std::min(slots, fast_range_slots(cluster->threads)) : slots,
+          .world = context.world,
+          .files = context.files.of_job(record.id()),
+          .memory_bytes = cluster->memory_bytes,
+          .leader = context.host.self,
+          .keepers = cluster->keepers.size(),
+          .inherited = inherited,
+          .base = base_of(context, tables, record)};
+}
+
+}  // namespace
+
+RunningJob::RunningJob(LeaderContext& leader_context, TableManager& table_manager, const pb::JobRecord& job,
+                       bool is_inherited)
+    : JobSetting(setting_for(leader_context, table_manager, job, is_inherited)),
+      context(leader_context),
+      tables(table_manager) {
+  // Releases up to 0.6.0 recorded no lives, and no process of theirs is still in the cluster.
+  if (record.lives().empty()) record.mutable_lives()->Resize(static_cast<int>(record.nodes()), UINT64_MAX);
+  const pb::Report earlier = context.records.get<pb::Report>("report", record.id()).value_or(pb::Report());
+  *report.mutable_crashed() = earlier.crashed();
+  *report.mutable_node_inputs() = earlier.node_inputs();
+  if (earlier.has_source_matches()) *report.mutable_source_matches() = earlier.source_matches();
+  report.set_least_source_matches(earlier.least_source_matches());
+  crashed = {earlier.crashed().begin(), earlier.crashed().end()};
+}
+
+}  // namespace prefixsort

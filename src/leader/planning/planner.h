@@ -1,0 +1,55 @@
+#pragma once
+
+#include "job/planning/sizing.h"
+#include "leader/planning/base_probe.h"
+#include "leader/planning/base_proof.h"
+
+namespace prefixsort {
+
+// Has a job's keys sampled and its text model trained, cuts its ranges, stores that plan, and shares it with
+// the nodes. A failed call costs only balance or bytes, so the plan is made from whatever comes back.
+class Planner {
+ public:
+  explicit Planner(RunningJob& job);
+
+  // Does nothing if it has begun already.
+  void begin(const SourceSet& source_set);
+  // Returns true if it has just shared the plan. Throws if the leader has no memory for it.
+  bool advance();
+  bool waits_for_memory() const { return draft_ && draft_->plan && (!training_ || training_->models); }
+
+ private:
+  struct Draft {
+    SourceSet source_set;
+    bool with_base = false;  // as far as is known
+    Sizing sizing;
+    bool sampling = false;
+    KeyList sample;
+    std::optional<BaseProbe> probe;
+    std::optional<BaseProof> proof;
+    std::optional<pb::Plan> plan;  // until it is stored
+  };
+
+  struct Training {
+    pb::TrainModels request;
+    std::optional<pb::Models> models;  // once the call has ended
+    bool failed = false;
+    Scope scope;
+  };
+
+  void guess();
+  void train(const pb::TrainModels& request);
+  void size_and_train(Draft& draft);
+  void take_sample(Draft& draft, const Reply& reply);
+  void try_base(Draft& draft, const Base& base);
+  void find_funds(Draft& draft, const Base& base, uint64_t wanted_bytes);
+  void store(Draft& draft);
+  ClusterShape shape() const;
+  uint64_t most_ranges() const;
+
+  RunningJob& job_;
+  std::optional<Draft> draft_;
+  std::optional<Training> training_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "job/copies/rebalancer.h"
+#include "job/copies/replica_repairer.h"
+#include "leader/context.h"
+#include "leader/tables/pins.h"
+
+namespace prefixsort {
+
+// Keeps safe all that was confirmed: versions, datasets, and what open jobs were given. Keeps dropped ones
+// for as long as someone reads them, and clears away everything else that the catalogue says is dead.
+class TableManager {
+ public:
+  explicit TableManager(LeaderContext& context);
+
+  struct Jobs {
+    std::set<uint64_t> open;     // not ended, or not yet reported
+    std::set<uint64_t> read;     // the datasets and versions that those read
+    std::set<uint64_t> updated;  // the versions that they update in place
+    bool running = false;
+    bool operator==(const Jobs&) const = default;
+  };
+  void advance(int64_t now_ms, Jobs jobs);
+
+  void pin(uint64_t job) { pins_.renew(job); }
+  void unpin(uint64_t job) {
+    pins_.release(job);
+    has_work_ = true;
+  }
+  bool pinned(uint64_t job) const { return pins_.holds(job); }
+  // Throws kMissing if the version is gone.
+  ReplicaRepairer& repairer(uint64_t job) { return kept(job).repairer; }
+  void check_version(uint64_t job) const;  // throws kMissing unless the job's is kept
+  bool has(uint64_t job) const { return kept_.contains(job); }
+  // What this open job was given, and will need: its upload and lists, its datasets and its base.
+  std::vector<ReplicaRepairer*> inputs_of(const pb::JobRecord& job);
+  pb::MirrorState mirror_state(const pb::JobRecord& job);
+  // The job whose version a job with this spec would build on now; 0 for none.
+  uint64_t choose_base(const pb::JobSpec& spec);
+  // The files that the dataset of this name holds, if a new load may add to it. Pins it.
+  pb::BaseFiles offer_dataset(const std::string& name);
+  // Adds to `change` that the job's output becomes its table's current version, and returns the number.
+  uint64_t add_version(const pb::JobRecord& job, Records::Change& change);
+  // Of the table's current version; 0 if there is none.
+  uint64_t keys_of(const pb::Table& table);
+  // Brings the report's mirror bytes up to date, then calls `done`.
+  void recount(uint64_t job, bool mirrored, NodeRegistry::Done done);
+  // Whether checks, deletions or counts are under way whose bytes the job's report has yet to get.
+  bool is_tidying(uint64_t job) const;
+
+ private:
+  struct Kept {
+    ReplicaRepairer repairer;
+    bool mirror_recorded = false;
+    bool recount_due = false;
+    uint64_t files_version = 0;  // when it was last tended while idle
+    int64_t next_scan_ms = 0;
+    uint64_t lost_items = 0;  // that the log has named
+    Scope scope{};
+    int64_t since_ms = 0;
+  };
+  Kept& kept(uint64_t job);
+  bool is_stored(uint64_t job) const;
+  Kept* upload(uint64_t job);  // null unless the job is waiting or running, and has one
+  void remove(uint64_t job, const std::vector<PlacedFile>& files);
+  void tend(Kept& entry, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
+  void name_lost_files(Kept& entry);
+  void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
+  void tend_all(int64_t now_ms, bool settled);
+  void rebalance(int64_t now_ms, bool settled);
+  LiveFiles live_files();
+  void drop_old_versions();
+  void clear_away(const std::set<uint64_t>& needed);
+  // Whether a live version that names segments of this job has ranges at risk.
+  bool is_shared_at_risk(uint64_t job);
+  void delete_dead_files(const std::function<bool(uint64_t)>& is_dead);
+
+  LeaderContext& context_;
+  std::map<uint64_t, Kept> kept_;
+  std::map<uint64_t, Kept> uploads_;
+  Pins pins_;
+  std::map<uint64_t, bool> was_mirrored_;  // of replaced tables, so that listing jobs reads no reports
+  bool may_drop_versions_ = true;          // a mirror has ended since the last look
+  Jobs jobs_;
+  // Tables are gone through only while they have work, or when something has changed.
+  using Inputs = std::tuple<uint64_t, uint64_t, uint64_t, bool>;
+  Inputs seen_;
+  bool has_work_ = true;
+  bool is_repairing_ = false;
+  int64_t tended_ms_ = 0;
+  int64_t rest_until_ms_ = 0;
+  Rebalancer rebalancer_;
+  Scope scope_;
+  int64_t disturbed_ms_ = 0;  // when a repair or a change of nodes last kept copies from moving
+  int64_t last_job_ms_ = 0;
+  int64_t last_without_jobs_ms_ = 0;
+  Ids live_versions_;
+  std::set<FileKey> shared_segments_;   // that those have taken over from earlier jobs
+  std::map<uint64_t, uint64_t> swept_;  // for each dead job that has files, their version when last looked at
+  int64_t next_clearing_ms_ = 0;
+  bool recording_ = false;  // one table at a time, since each calls every node
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,244 @@
+#include "leader/tables/table_views.h"
+
+#include "exchange/planning/plan.h"
+#include "job/planning/listed_keys.h"
+#include "job/versions.h"
+#include "leader/tables/takedowns.h"
+#include "protocol/disk_refusal.h"
+#include "protocol/names.h"
+
+namespace prefixsort {
+namespace {
+
+// The files of its own job, and of all that it rests on. What versions share counts for each of them.
+uint64_t stored_bytes(LeaderContext& context, const StoredVersion& version) {
+  const auto& held = context.files.jobs();
+  uint64_t bytes = 0;
+  const auto& records = context.records.jobs();
+  for (uint64_t job = version.record.id(); records.contains(job); job = records.at(job).base_job()) {
+    if (const auto found = held.find(job); found != held.end()) bytes += found->second.stored_bytes;
+  }
+  return bytes;
+}
+
+pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, const std::string& name,
+                           uint64_t version = 0) {
+  const StoredVersion& subject = repairer.subject();
+  pb::TableSummary summary;
+  summary.set_parts(subject.first_parts.back());
+  summary.set_version(version);
+  summary.set_name(name);
+  summary.set_job(subject.record.id());
+  *summary.mutable_totals() = to_message(subject.sum);
+  summary.set_mirrored(repairer.mirrored());
+  if (context.world.copy_sets.has_racks()) summary.set_rack_safe(repairer.health().not_apart == 0);
+  summary.set_ranges_at_risk(repairer.health().at_risk);
+  summary.set_ranges_unreadable(repairer.health().unreadable);
+  *summary.mutable_refusal() = repairer.refusal();
+  summary.set_committed_unix_ms(subject.record.ended_unix_ms());
+  summary.set_stored_bytes(stored_bytes(context, subject));
+  summary.set_takedowns(hash_of_takedowns_since(context.records, subject.record));
+  return summary;
+}
+
+pb::TableSummary summarize_dataset(LeaderContext& context, TableManager& tables, uint64_t job,
+                                   const std::string& name) {
+  pb::TableSummary all = summarize(context, tables.repairer(job), name);
+  Totals totals = to_totals(all.totals());
+  for (const uint64_t load : context.records.job(job).earlier_loads()) {
+    const pb::TableSummary one = summarize(context, tables.repairer(load), name);
+    totals += to_totals(one.totals());
+    all.set_mirrored(all.mirrored() && one.mirrored());
+    if (all.has_rack_safe()) all.set_rack_safe(all.rack_safe() && one.rack_safe());
+    all.set_ranges_at_risk(all.ranges_at_risk() + one.ranges_at_risk());
+    all.set_ranges_unreadable(all.ranges_unreadable() + one.ranges_unreadable());
+    keep_longer(*all.mutable_refusal(), one.refusal());
+    all.set_stored_bytes(all.stored_bytes() + one.stored_bytes());
+  }
+  *all.mutable_totals() = to_message(totals);
+  return all;
+}
+
+const pb::Manifest::Range& range_of(const StoredVersion& table, uint32_t number) {
+  if (number >= static_cast<uint32_t>(table.manifest.ranges_size()))
+    fail(Fault::kUsage, "the table has no such range");
+  return table.manifest.ranges(static_cast<int>(number));
+}
+
+pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint32_t number) {
+  const StoredVersion& table = repairer.subject();
+  const pb::Manifest::Range& range = range_of(table, number);
+  pb::RangeView view;
+  view.set_range(number);
+  *view.mutable_segment() = table.file(number);
+  *view.mutable_totals() = range.kept();
+  view.set_first_part(table.first_parts[number]);
+  view.set_parts(range.parts());
+  const Safety safety = repairer.assess(number).safety;
+  view.set_unreadable(safety == Safety::kLost);
+  view.set_at_risk(safety >= Safety::kExposed);
+  const auto& attempts = context.files.of_job(view.segment().job()).attempts;
+  const auto found = attempts.find(range.attempt());
+  if (found == attempts.end()) return view;
+  for (const NodeId node : found->second.copies) {
+    // A disk may hang only for writes, as a frozen one does.
+    const bool is_last_hope = safety == Safety::kLost && context.world.nodes[node].disk_hangs;
+    if (context.world.up(node) || is_last_hope) view.add_holders(node);
+  }
+  for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
+    if (context.world.up(recovery.node)) view.add_recovery_holders(recovery.node);
+  }
+  return view;
+}
+
+}  // namespace
+
+pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
+  pb::TableList list;
+  for (const auto& [name, table] : context.records.tables()) {
+    const pb::Table::Version current = current_version(table);
+    pb::TableSummary& summary = *list.add_tables() =
+        summarize(context, tables.repairer(current.job()), name, current.number());
+    for (const pb::Table::Version& version : table.versions()) {
+      if (version.number() != current.number())
+        *summary.add_other_versions() =
+            summarize(context, tables.repairer(version.job()), name, version.number());
+    }
+  }
+  for (const auto& [name, job] : context.records.datasets())
+    *list.add_datasets() = summarize_dataset(context, tables, job, name);
+  for (const auto& [job, record] : context.records.jobs()) {
+    if (record.state() > pb::JOB_RUNNING) continue;
+    for (ReplicaRepairer* input : tables.inputs_of(record)) {
+      pb::TableSummary& summary = *list.add_job_inputs();
+      summary.set_job(job);
+      summary.set_ranges_at_risk(input->health().at_risk);
+      summary.set_ranges_unreadable(input->health().unreadable);
+      *summary.mutable_refusal() = input->refusal();
+    }
+  }
+  return list;
+}
+
+pb::StatusReply view_status(LeaderContext& context) {
+  pb::StatusReply status = context.registry.status();
+  status.set_leader(context.host.self);
+  status.set_threads(context.host.cluster->threads);
+  status.set_least_memory_bytes(
+      std::max(context.memory.least_memory_bytes(), least_memory_for_takedowns(context.records)));
+  for (NodeId node = 0; node < context.world.nodes.size(); ++node) {
+    if (!context.world.nodes[node].drained) continue;
+    status.mutable_nodes(static_cast<int>(node))
+        ->set_unknown_files(std::ranges::count_if(context.files.files(node), [&](const auto& file) {
+          return !context.records.jobs().contains(std::get<0>(file.first));
+        }));
+  }
+  return status;
+}
+
+pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name) {
+  const pb::Table& table = context.records.table(name);
+  std::map<uint64_t, uint64_t> jobs;
+  for (const pb::Table::Version& version : table.versions()) jobs[version.number()] = version.job();
+  pb::VersionList list;
+  for (const auto [number, job] : jobs)
+    *list.add_versions() = summarize(context, tables.repairer(job), name, number);
+  list.set_current(current_version(table).number());
+  list.set_keep(table.keep());
+  return list;
+}
+
+pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
+  const auto [table_name, wanted] = VersionName::parse(request.name());
+  const pb::Table::Version version = find_version(context.records.table(table_name), table_name, wanted);
+  const uint64_t job = version.job();
+  ReplicaRepairer& repairer = tables.repairer(job);
+  const StoredVersion& table = repairer.subject();
+  const pb::Bounds& bounds = request.bounds();
+  const size_t first =
+      table.splitters.count_while([&](std::string_view key) { return key <= bounds.from(); });
+  const size_t last = table.splitters.count_while(
+      [&](std::string_view key) { return !bounds.has_to() || key < bounds.to(); });
+
+  pb::TableView view;
+  *view.mutable_summary() = summarize(context, repairer, table_name, version.number());
+  *view.mutable_layout() = table.record.spec().layout();
+  if (request.wants_splitters()) view.set_splitters(table.splitters.stored());
+  if (request.has_part()) {
+    const auto after = std::ranges::upper_bound(table.first_parts, request.part());
+    const auto number = static_cast<uint32_t>(after - table.first_parts.begin() - 1);
+    if (number >= first && number <= last) *view.add_ranges() = view_range(context, repairer, number);
+  } else {
+    for (auto number = static_cast<uint32_t>(first); number <= last; ++number) {
+      if (table.range(number).parts() > 0) *view.add_ranges() = view_range(context, repairer, number);
+    }
+  }
+  if (view.summary().takedowns() != 0) {
+    // Readers of one range share its list, and the others that of the whole table.
+    const Bounds shared =
+        view.ranges_size() == 1 ? Bounds::of_range(table.splitters, view.ranges(0).range()) : Bounds();
+    *view.mutable_taken_down() =
+        context.hidden.offer(table_name, takedowns_since(context.records, table.record),
+                             request.has_part() ? shared : Bounds::of_message(bounds), shared);
+  }
+  if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
+  for (const auto& [node, name] : list_files(job, context.files.of_job(job))) {
+    if (!context.world.up(node) || (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY))
+      continue;
+    pb::TableView::Placed& placed = *view.add_spread_copy();
+    placed.set_node(node);
+    *placed.mutable_name() = name;
+  }
+  return view;
+}
+
+pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool with_chunks) {
+  const pb::JobRecord& record = context.records.job(job);
+  if (record.state() > pb::JOB_RUNNING) fail(Fault::kCancelled, "the job has ended");
+  pb::RemovalChunks located;
+  if (const auto uploaded = with_chunks ? context.records.get<pb::Dataset>("chunks", job) : std::nullopt)
+    located = place_removals(*uploaded, context.files.of_job(job), context.world, {});
+  *located.mutable_taken_down() =
+      context.hidden.offer(record.spec().table(), to_ids(record.takedowns()), {}, {});
+  return located;
+}
+
+pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
+  return view_range(context, tables.repairer(request.job()), request.range());
+}
+
+// Readers ask before the leader knows of a loss, so recovery files stand in for every source that they can.
+pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
+  const StoredVersion& table = tables.repairer(request.job()).subject();
+  if (range_of(table, request.range()).job() != 0) fail(Fault::kMissing, "that range has no spread copy");
+  const uint64_t attempt = table.range(request.range()).attempt();
+  const JobFiles& files = context.files.of_job(request.job());
+  const auto found = files.attempts.find(attempt);
+  if (found == files.attempts.end() || found->second.recovery_files.empty())
+    fail(Fault::kMissing, "that range has no spread copy");
+
+  pb::SpreadView view;
+  Ids sources = to_ids(found->second.metadata.source_set());
+  for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
+    const auto is_beside = [&](NodeId holder) {
+      return context.world.machine(holder) == context.world.machine(recovery.node);
+    };
+    const auto is_covered = [&](uint64_t source) {
+      return std::ranges::binary_search(recovery.covers, source);
+    };
+    if (!context.world.up(recovery.node) || std::ranges::any_of(found->second.copies, is_beside)) continue;
+    if (std::erase_if(sources, is_covered) == 0) continue;
+    pb::TableView::Placed& placed = *view.add_recovery_files();
+    placed.set_node(recovery.node);
+    *placed.mutable_name() = file_name(request.job(), pb::KIND_RECOVERY, attempt, recovery.serial);
+  }
+  for (const uint64_t source : sources) {
+    if (!context.world.up(origin_of(source)) || !files.sources.contains(source))
+      fail(Fault::kMissing, "some of that range's runs are away");
+  }
+  *view.mutable_sources() = to_id_set(sources);
+  *view.mutable_bounds() = Bounds::of_range(table.splitters, request.range()).to_message();
+  return view;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,109 @@
+#include "node/copies/repairing.h"
+
+#include "exchange/recovery/parcel.h"
+#include "exchange/recovery/rebuild.h"
+#include "node/owner/remote_slices.h"
+#include "protocol/send_file.h"
+
+namespace prefixsort {
+namespace {
+
+Packing packing_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
+  return parcel.plan_epoch() == 0 ? Packing() : node.plan(job, parcel.plan_epoch())->plan.packing;
+}
+
+void pack_draft(NodeContext& node, uint64_t job, const Draft& recovery, const pb::Parcel& parcel,
+                const Draft& out) {
+  const Packing packing = packing_of(node, job, parcel);
+  pack_parcel(KeyFile(File::open(recovery.path())), !parcel.without_order(),
+              {node.buffers, packing.model.get(), packing.fold_cdx}, File::create(out.path()));
+}
+
+pb::Receipt with_metadata(const Draft& recovery, pb::Receipt receipt) {
+  receipt.mutable_info()->MergeFrom(read_metadata(KeyFile(File::open(recovery.path()))));
+  return receipt;
+}
+
+}  // namespace
+
+pb::FileName new_recovery_name(uint64_t job, uint64_t attempt) {
+  return file_name(job, pb::KIND_RECOVERY, attempt, random_id() >> 36);
+}
+
+pb::Receipt send_draft(NodeContext& node, const Draft& draft, const pb::FileName& name, NodeId target,
+                       Charge charge, const Task& task, const pb::Parcel* parcel) {
+  const Draft packed(node.store.draft_path());
+  if (parcel != nullptr) pack_draft(node, charge.job, draft, *parcel, packed);
+  const File file = File::open((parcel != nullptr ? packed : draft).path());
+  const auto check = [&] { task.check(target); };
+  Holding::before_wait(Rank::kSyncing);
+  return with_metadata(draft, send_file(node.network, file, target, name, charge, check, parcel));
+}
+
+pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
+  task.check(command.target());
+  const auto name = file_name(charge.job, pb::KIND_SEGMENT, command.attempt());
+  const Draft recovery(node.store.draft_path());
+  File out = File::create(recovery.path());
+  node.store.check_on_failure(name, [&] {
+    extract_recovery(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
+                     [&] { task.check(); });
+  });
+  return send_draft(node, recovery, new_recovery_name(charge.job, command.attempt()), command.target(),
+                    charge, task, &command.parcel());
+}
+
+void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request) {
+  const pb::FileName& name = request.name();
+  std::optional<KeyFile> earlier;
+  if (request.parcel().without_order()) {
+    const auto names = node.store.names(name.job(), pb::KIND_RECOVERY, name.id());
+    if (names.empty()) fail(Fault::kMissing, "there is no earlier recovery file to take the order from");
+    node.store.check_on_failure(names.front(),
+                                [&] { earlier.emplace(node.store.open(names.front())).check(); });
+  }
+  const Draft recovery(node.store.draft_path());
+  const Packing packing = packing_of(node, name.job(), request.parcel());
+  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.buffers, packing.model.get(), packing.fold_cdx},
+                File::create(recovery.path()));
+  check_written(File::open(recovery.path()), name.kind());
+  node.store.publish(recovery.path(), name);
+}
+
+pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {
+  task.check();
+  const uint64_t job = charge.job;
+  std::vector<std::unique_ptr<KeyFile>> files;
+  std::vector<const KeyFile*> recovery_files;
+  for (const pb::FileName& name : node.store.names(job, pb::KIND_RECOVERY, command.attempt())) {
+    node.store.check_on_failure(
+        name, [&] { files.emplace_back(std::make_unique<KeyFile>(node.store.open(name)))->check(); });
+    recovery_files.push_back(files.back().get());
+  }
+  if (recovery_files.empty()) fail(Fault::kMissing, "there is no recovery file to rebuild from");
+  const pb::SegmentMetadata original = read_metadata(*recovery_files.front()).segment();
+  pb::SliceRequest opening;
+  *opening.mutable_bounds() = command.bounds();
+  const Ids source_set = to_ids(original.source_set());
+  pb::Funds funds = AttemptBudget::unlimited();
+  if (charge.repeated) funds.mutable_earlier()->set_copy_bytes(kNoLimitBytes);
+  AttemptBudget budget(funds, source_set.size());
+  pb::RangeOutcome unheeded;
+  RemoteSlices channel(node, task, job, source_set, opening, {budget, unheeded, node.limits.packet_bytes},
+                       charge.counter);
+
+  const Draft segment(node.store.draft_path());
+  SegmentWriter writer(node.create_cold(segment), {.bounds = Bounds::of_message(command.bounds()),
+                                                   .layout = command.layout(),
+                                                   .original = &original,
+                                                   .turns = &node.long_key_turns,
+                                                   .check = [&] { task.check(); }});
+  rebuild_range(recovery_files, channel, node.buffers, writer);
+  writer.finish(original);
+  const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
+  check_written(File::open(segment.path()), name.kind());
+  node.store.publish(segment.path(), name);
+  return node.receipt(name);
+}
+
+}  // namespace prefixsort

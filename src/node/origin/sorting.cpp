@@ -1,0 +1,263 @@
+#include "node/origin/sorting.h"
+
+#include <deque>
+#include <set>
+
+#include "base/block_cache.h"
+#include "base/log.h"
+#include "delta/sieve.h"
+#include "input/read_ahead.h"
+#include "job/planning/listed_keys.h"
+#include "job/planning/splits.h"
+#include "node/listing/input_files.h"
+#include "node/listing/object_shares.h"
+#include "node/origin/removal_lists.h"
+#include "sorter/machine.h"
+#include "sorter/runs.h"
+
+namespace prefixsort {
+namespace {
+
+void note_extent(const std::vector<Path>& runs, pb::SourceMetadata& metadata) {
+  constexpr size_t kNotedBytes = 200;
+  std::set<std::string> edges;
+  for (const Path& path : runs) {
+    const KeyFile run(File::open(path));
+    if (run.blocks() == 0) continue;
+    edges.insert(run.first_key(0).substr(0, kNotedBytes));
+    std::string last;
+    for (KeyFileCursor keys(run, run.first_key(run.blocks() - 1)); keys.next();)
+      last = keys.entry().key.substr(0, kNotedBytes);
+    edges.insert(last);
+  }
+  if (edges.empty()) return;
+  metadata.set_first_key(*edges.begin());
+  metadata.set_last_key(*edges.rbegin());
+}
+
+// About one chunk ahead. Runs are read again and input is not, so it is the input that leaves the cache.
+ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes, uint64_t free_bytes) {
+  return {
+      .distance_bytes = std::min({preferred_chunk_bytes(expected_bytes), limits.sort_bytes, free_bytes / 8}),
+      .drop_behind = crowds_cache(expected_bytes, free_bytes)};
+}
+
+// Merges the runs into one that lacks the removed keys.
+Runs remove_keys(const Runs& runs, const Removals& removals, File file, const KeyFileOptions& options,
+                 pb::SourceMetadata& metadata) {
+  SourceRuns opened;
+  for (const Path& run : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(run)));
+  SliceCursor keys(opened, {});
+  const Path path = file.path();
+  KeyFileWriter out(std::move(file), options);
+  const FilteredRun left = write_filtered_run(keys, &removals, "", out);
+  metadata.mutable_input()->set_removed_lines(left.left_out.keys);
+  metadata.mutable_input()->set_removed_bytes(left.left_out.bytes);
+  *metadata.mutable_matches() = left.matches;
+  return {{path}, left.kept, left.prefix_credit, left.front_coded_bytes};
+}
+
+// Of the chunks, only the leader knows all. It names no listed bytes if they are enough.
+uint64_t node_input_bytes(const pb::SortSplits& command, const Listing* files, const Totals& sorted) {
+  if (files == nullptr) return 0;
+  return command.input_kind() == pb::INPUT_LOCAL ? sorted.bytes
+                                                 : files->bytes() * kSharesPerNode / command.split_count();
+}
+
+struct SortTerms {
+  uint64_t expected_bytes = 0;
+  uint64_t memory_bytes = 0;
+  bool bypass_cache = false;
+};
+
+Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& task, LineReader& input,
+                SortTerms terms, Store::WriteBacks& write_backs) {
+  const auto [expected_bytes, memory_bytes, bypass_cache] = terms;
+  const uint64_t free_bytes = usable_memory_bytes();
+  std::mutex mutex;
+  const auto write_back = [&](const Path& run) {
+    if (command.has_removals() || command.later_night()) return;  // these runs may never be a copy
+    const std::lock_guard lock(mutex);
+    write_backs.push_back(node.write_back.start(run));
+  };
+  // Unpacked runs are as large as the input, and the segments need room too.
+  const auto has_room = [&](uint64_t bytes) { return expected_bytes > 0 && 3 * expected_bytes <= bytes; };
+  const bool fits_on_disk = bypass_cache && has_room(std::filesystem::space(node.store.scratch()).available);
+  const auto bytes_are_cheap = [&](bool bypasses_cache) {
+    return bypasses_cache ? fits_on_disk : has_room(free_bytes) && node.write_back.is_idle();
+  };
+  return write_runs(input, {.memory_bytes = memory_bytes,
+                            .threads = node.limits.threads,
+                            .expected_bytes = expected_bytes,
+                            .cursors_bytes = node.limits.merge_bytes,
+                            .file = run_file_options(node.limits.sort_bytes),
+                            .bypass_cache = bypass_cache,
+                            .new_path = [&] { return node.store.draft_path(); },
+                            .progress =
+                                [&](uint64_t bytes) {
+                                  node.input_bytes += bytes;
+                                  task.check();
+                                },
+                            .written = write_back,
+                            .bytes_are_cheap = bytes_are_cheap});
+}
+
+void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
+                 InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
+                 const std::function<void(const Totals&)>& vouch, const Listing* files = nullptr,
+                 const KeptHashes* kept = nullptr) {
+  pb::InputSummary& summary = *metadata.mutable_input();
+  LineReaderOptions reading;
+  reading.max_window_bytes = node.limits.window_bytes;
+  if (command.skip_cdx_header()) {
+    reading.take_header = [&](std::string_view line) {
+      summary.set_header_lines(summary.header_lines() + 1);
+      summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
+    };
+  }
+  SourceDigester digester(node, command, pieces, reading);
+  const uint64_t free_bytes = usable_memory_bytes();
+  const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
+  SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
+  trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
+  std::optional<Sieve> sieve;
+  uint64_t memory_bytes = node.limits.sort_bytes;
+  if (kept != nullptr) {
+    sieve.emplace(*kept, [&] { task.check(); });
+    memory_bytes -= Sieve::memory_bytes(kept->header().entries());
+    expected_bytes /= 16;  // of new keys
+    reading.filter = [&](std::span<char> lines) {
+      const size_t unknown_bytes = sieve->sift(lines);
+      node.input_bytes += lines.size() - unknown_bytes;
+      return unknown_bytes;
+    };
+  }
+  LineReader input(read_ahead(std::move(pieces), ahead), reading);
+  Store::WriteBacks write_backs;
+  const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
+  Runs runs =
+      sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache}, write_backs);
+  const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
+  vouch(runs.totals);
+  const Draft dropped(node.store.draft_path());
+  if (sieve) *metadata.mutable_sifted() = sieve->finish(File::create(dropped.path()));
+  const Totals known = sieve ? sieve->known() : Totals();
+  sieve.reset();
+  memory.reset();
+  const Draft filtered(node.store.draft_path());
+  if (command.has_removals() && runs.totals.keys > 0) {
+    const bool applies_lists =
+        origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes());
+    const auto removals =
+        (applies_lists ? fetch_removals : fetch_takedowns)(node, job, [&] { task.check(); });
+    if (applies_lists || !removals->taken_down.empty()) {
+      runs = remove_keys(runs, *removals, File::create(filtered.path()).bypassing_cache(bypass_cache),
+                         run_file_options(node.limits.sort_bytes, 1), metadata);
+    }
+    if (!applies_lists) runs.prefix_credit = 0;
+    if (const uint64_t dropped = metadata.input().removed_lines(); !applies_lists && dropped > 0) {
+      // No range will see what the takedowns have dropped, and any of it may be listed too.
+      metadata.mutable_matches()->set_keys(dropped);
+      metadata.mutable_matches()->set_repeats(true);
+    }
+  }
+  if (kept != nullptr) runs.paths.push_back(dropped.path());
+  runs.totals += known;
+  digester.keep(job);
+  if (files != nullptr && !command.secret().empty())
+    note_object_shares(*files, command, digests_of_source(node, job, command.source()), task, metadata);
+  *metadata.mutable_splits() = command.splits();
+  *summary.mutable_totals() = to_message(runs.totals);
+  metadata.set_prefix_credit(runs.prefix_credit);
+  metadata.set_front_coded_bytes(runs.front_coded_bytes);
+  if (!metadata.has_sifted()) note_extent(runs.paths, metadata);
+  const pb::FileName name = file_name(job, pb::KIND_SOURCE, command.source());
+  node.store.add_source(name, metadata, runs.paths, std::move(write_backs));
+  if (command.keep_for() == 0) return;
+  node.kept_hashes.hold(
+      job, {command.keep_for(), metadata.has_sifted() ? command.sift_by_job() : command.extends_job(),
+            runs.totals, command.extends_job() != 0, node.store.open_runs(name)});
+}
+
+InputPieces stoppable(InputPieces pieces, const Task& task) {
+  return [next = std::move(pieces), &task] {
+    std::optional<InputPiece> piece = next();
+    if (piece) piece->file.stop_by([&task] { task.check(); });
+    return piece;
+  };
+}
+
+void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
+  const Listing files = list_new_files(node, job, command);
+  const Shares split(command);
+  const std::vector<uint32_t>& shares = split.numbers;
+  const uint32_t count = split.count;
+  pb::SourceMetadata metadata;
+  const ListedPieces pieces = files.pieces(shares, count);
+  while (const std::optional<ListedPiece> piece = pieces())
+    metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
+  const auto vouch = [&](const Totals&) {
+    files.check_unchanged(shares, count);
+    check_tmpfs_contents(node, command, task);
+  };
+  const auto sort = [&](const KeptHashes* kept) {
+    sort_pieces(node, job, command, task, stoppable(files.shares(shares, count), task),
+                files.bytes() / count * shares.size(), metadata, vouch, &files, kept);
+  };
+  const auto would_find_keys = [&](const KeptHashes& kept) {
+    const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
+    return Sieve::would_find_keys(kept, [&](uint32_t share, uint32_t of) {
+      return std::make_unique<LineReader>(stoppable(files.shares({share}, of), task),
+                                          LineReaderOptions{.max_window_bytes = node.limits.window_bytes});
+    });
+  };
+  try {
+    const auto kept = node.kept_hashes.find(command.keep_for(), command.sift_by_job());
+    if (kept && would_find_keys(*kept)) return sort(kept.get());
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kDisk) throw;
+    log("hashes_not_used", "{}", error.what());
+    node.kept_hashes.discard(command.keep_for());
+  }
+  sort(nullptr);
+}
+
+void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
+  std::vector<pb::FileName> chunks;
+  for (const uint64_t id : to_ids(command.chunks()))
+    chunks.push_back(file_name(command.chunks_job(), pb::KIND_CHUNK, id));
+  for (const auto& [load, ids] : command.more_chunks()) {
+    for (const uint64_t id : to_ids(ids)) chunks.push_back(file_name(load, pb::KIND_CHUNK, id));
+  }
+  size_t next = 0;
+  const InputPieces pieces = [&]() -> std::optional<InputPiece> {
+    if (next == chunks.size()) return std::nullopt;
+    const pb::FileName& name = chunks[next++];
+    return InputPiece{.file = node.store.check_on_failure(name, [&] { return node.store.open(name); }),
+                      .is_chunk = true};
+  };
+  try {
+    sort_pieces(node, job, command, task, pieces, command.expected_bytes(), {}, [&](const Totals& totals) {
+      if (totals.digest != command.expected_digest()) fail(Fault::kBadInput, "loaded input has changed");
+    });
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kBadInput && error.fault() != Fault::kDisk) throw;
+    // Chunks are our own files, so this may be damage, and the other copy will do.
+    for (const pb::FileName& name : chunks) node.store.check(name);
+    throw Error(error.fault() == Fault::kDisk ? Fault::kDisk : Fault::kCorrupt, error.what());
+  }
+}
+
+}  // namespace
+
+void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
+  task.check();
+
+  if (command.has_chunks()) {
+    sort_chunks(node, job, command, task);
+  } else {
+    sort_files(node, job, command, task);
+  }
+}
+
+}  // namespace prefixsort

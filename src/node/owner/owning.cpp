@@ -1,0 +1,165 @@
+#include "node/owner/owning.h"
+
+#include <thread>
+
+#include "base/log.h"
+#include "exchange/owner/range_pull.h"
+#include "exchange/slice_budget.h"
+#include "node/copies/repairing.h"
+#include "node/owner/remote_slices.h"
+#include "node/owner/updating.h"
+
+namespace prefixsort {
+namespace {
+
+Ids sources_on_this_machine(const NodeContext& node, const Ids& source_set) {
+  const auto cluster = node.cluster.get();
+  Ids found;
+  for (const uint64_t source : source_set) {
+    if (cluster->nodes.at(origin_of(source)).machine == cluster->nodes[node.self.node].machine)
+      found.push_back(source);
+  }
+  return found;
+}
+
+// In a job with a model, a recovery file goes as it is written only when the cores are short.
+Codec recovery_codec(const Packing& packing) {
+  if (packing.fast_network) return Codec::kFast;
+  return packing.model ? Codec::kLight : Codec::kSmall;
+}
+
+MemoryLoan borrow_from_sort(NodeContext& node) {
+  if (node.is_overdrawn()) return {};
+  MemoryLoan loan{node.sort_memory.borrow()};
+  if (loan.token) loan.bytes = node.limits.sort_bytes / node.sort_memory.shares();
+  return loan;
+}
+
+pb::SliceRequest opening_of(const pb::RunRange& command) {
+  pb::SliceRequest opening;
+  opening.set_range(command.range());
+  opening.set_plan_epoch(command.plan_epoch());
+  opening.set_has_removals(!command.listed().chunks().empty());
+  return opening;
+}
+
+// Notes in `outcome` what it has made, and whom it had trouble with.
+void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
+               AttemptBudget& budget, pb::RangeOutcome& outcome) {
+  const auto loaded = node.plan(job, command.plan_epoch());
+  const Packing& packing = loaded->plan.packing;
+  const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
+  const Ids source_set = to_ids(command.source_set());
+
+  const Draft segment(node.store.draft_path());
+  const Draft recovery(node.store.draft_path());
+  std::optional<pb::Parcel> parcel;
+  {
+    RemoteSlices channel(node, task, job, source_set, opening_of(command),
+                         {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
+    for (const pb::SegmentNames& slice : command.base_slices()) {
+      pb::SliceRequest& opening = channel.add_last_opening();
+      *opening.mutable_segments() = slice;
+      opening.set_has_removals(command.has_removals());
+    }
+    RangePull pull(channel, node.buffers, packing, source_set.size(),
+                   std::bind_front(borrow_from_sort, std::ref(node)));
+    const int64_t started_ms = steady_ms();
+    pull.settle_order(bounds);
+    const int64_t settled_ms = steady_ms();
+    std::optional<RecoveryWriter> recovery_writer;
+    if (command.has_recovery_target() && !command.has_update()) {
+      recovery_writer.emplace(File::create(recovery.path()), source_set,
+                              sources_on_this_machine(node, source_set), recovery_codec(packing));
+    }
+    SegmentWriter writer(node.create_cold(segment),
+                         {.bounds = bounds,
+                          .layout = command.layout(),
+                          .codec = command.has_update() ? Codec::kNone : segment_codec(packing),
+                          .all_new = command.uses_base() && command.base_slices().empty(),
+                          .recovery = recovery_writer ? &*recovery_writer : nullptr,
+                          .turns = &node.long_key_turns,
+                          .check = [&] { task.check(); }});
+    pull.merge(writer);
+    pb::SegmentMetadata metadata;
+    metadata.set_range(command.range());
+    if (!command.uses_base()) *metadata.mutable_source_set() = command.source_set();
+    if (command.uses_base()) *metadata.mutable_change() = channel.removed();
+    *metadata.mutable_input() = command.input();
+    metadata.set_sort_bytes(budget.spending().sort_bytes());
+    metadata.set_tie_rounds(pull.tie_rounds());
+    writer.finish(metadata);
+    if (packing.model && !writer.has_long_keys() &&
+        node.effort.next_codec(steady_ms(), packing) == Codec::kSmall)
+      parcel.emplace().set_plan_epoch(command.plan_epoch());
+    log("range_done",
+        "range {}: ordered in {} ms and {} tie rounds, written in {} ms; {} of {} slices came whole{}",
+        command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
+        pull.whole_slices(), source_set.size(), packing.fold_cdx ? "; CDX lines were folded" : "");
+    for (const NodeId origin : outcome.troubled()) {
+      log("slice_asked_again", "job {}: range {} was finished after node {} was asked again", job_name(job),
+          command.range(), origin);
+    }
+  }
+  if (command.has_update()) return store_as_delta(node, job, command, task, segment.path(), bounds, outcome);
+
+  try {
+    if (command.has_recovery_target()) {
+      outcome.mutable_spending()->set_recovery_begun(true);
+      const Charge charge{
+          job, Counter::kReplication, false,
+          command.funds().earlier().recovery_begun() || budget.repeats(Counter::kReplication)};
+      *outcome.add_receipts() =
+          send_draft(node, recovery, new_recovery_name(job, command.attempt()), command.recovery_target(),
+                     charge, task, parcel ? &*parcel : nullptr);
+    }
+  } catch (const Error& error) {
+    // The segment is worth keeping: the leader will see that it lacks a recovery file, and name another
+    // holder.
+    log("recovery_file_not_sent", "{}", error.what());
+  }
+  task.check();
+  node.accounts.save(job);  // so the counts of finished work outlive any crash
+  const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
+  node.store.publish(segment.path(), name);
+  *outcome.add_receipts() = node.receipt(name);
+}
+
+}  // namespace
+
+void dial_origins(NodeContext& node, const pb::FileName& source, const Task& task) try {
+  const uint64_t nodes = node.cluster.get()->nodes.size();
+  const uint64_t paid =
+      early_handshakes_bytes(node.store.info(source).source().prefix_credit()) / kHandshakeBytes;
+  for (uint64_t step = 1; step < nodes && step <= paid; ++step) {
+    task.check();
+    node.network.dial(static_cast<NodeId>((node.self.node + step) % nodes), {source.job(), Counter::kSort});
+    std::this_thread::sleep_for(std::chrono::milliseconds(3));
+  }
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): the job has ended
+}
+
+pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
+                           AttemptBudget& budget) {
+  pb::RangeOutcome outcome;
+  bool lacks_plan = false;
+  try {
+    task.check();
+    lacks_plan = true;
+    node.plan(job, command.plan_epoch());
+    lacks_plan = false;
+    if (command.has_update() && !command.update().by_heads()) {
+      update_range(node, job, command, task, budget, outcome);
+    } else {
+      own_range(node, job, command, task, budget, outcome);
+    }
+  } catch (const std::exception& error) {
+    outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));
+    outcome.set_fault(static_cast<uint32_t>(fault_of(error)));
+  }
+  // Only an audit can tell what a failed fetch of the plan has cost.
+  if (!lacks_plan) outcome.mutable_spending()->MergeFrom(budget.spending());
+  return outcome;
+}
+
+}  // namespace prefixsort

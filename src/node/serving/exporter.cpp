@@ -1,0 +1,120 @@
+#include "node/serving/exporter.h"
+
+#include "base/disk_call.h"
+#include "base/log.h"
+#include "client/export_table.h"
+#include "export/shared_draft.h"
+#include "protocol/ids.h"
+#include "sorter/crew.h"
+
+namespace prefixsort {
+namespace {
+
+std::string read_note(const SharedDraft& draft, const std::string& name) {
+  const InputFile note = draft.open_note(name);
+  const DiskCall call(Storage::kOutput);
+  return note.read_at(0, note.size());
+}
+
+ExportFormat format_of(const pb::ExportStep& step) { return static_cast<ExportFormat>(step.format()); }
+
+std::string part_name(const pb::ExportStep& step, uint64_t number) {
+  return part_file_name(format_of(step), number, step.parts());
+}
+
+// The note of a part's totals, which is written last.
+std::string receipt_name(const pb::ExportStep& step, uint64_t number) {
+  return part_name(step, number) + ".totals";
+}
+
+std::string mark_name(const pb::ExportStep& step) { return fmt::format("mark-{:016x}", step.mark()); }
+
+Ids begin(const SharedDraft& draft, const pb::ExportStep& step) {
+  const std::set<std::string> names = draft.begin();
+  if (step.mark() != 0) write_whole(draft.create_note(mark_name(step)), "");
+  Ids finished;
+  for (uint64_t number = 0; number < step.parts(); ++number) {
+    const std::string name = part_name(step, number);
+    if (names.contains(name) && names.contains(receipt_name(step, number)) &&
+        (format_of(step) != ExportFormat::kZipNum || names.contains(rows_name(name))))
+      finished.push_back(number);
+  }
+  return finished;
+}
+
+void write(ClusterClient& client, const SharedDraft& draft, const pb::ExportStep& step,
+           const std::function<void()>& check) {
+  const pb::ExportStep::Part& part = step.part();
+  OpenTable table(client, part.table());
+  Slices slices;
+  for (const pb::ExportStep::Span& span : part.spans())
+    slices.push_back({slices.size(), span.begin(), span.end()});
+  PartWriter writer(draft, format_of(step), part_name(step, part.number()));
+  const Totals totals = write_part(table, slices, writer, [&](uint64_t) { check(); });
+  write_whole(draft.create_note(receipt_name(step, part.number())), to_message(totals).SerializeAsString());
+  log("exported", "part {} of {}", part.number(), step.target());
+}
+
+void check_and_publish(const SharedDraft& draft, const pb::ExportStep& step) {
+  constexpr size_t kReadsAtOnce = 16;
+  std::vector<Totals> written(step.parts());
+  Crew().share(written.size(), kReadsAtOnce, [&](size_t number) {
+    written[number] = to_totals(parse<pb::Totals>(read_note(draft, receipt_name(step, number))));
+  });
+  check_totals(written, step.publish());
+  std::vector<std::string> files;
+  files.reserve(step.parts());
+  for (uint64_t number = 0; number < step.parts(); ++number) files.push_back(part_name(step, number));
+  if (format_of(step) == ExportFormat::kZipNum) {
+    write_zipnum_index(draft, step.parts());
+    files.insert(files.end(), {kZipNumLocations, kZipNumIndex});
+  }
+  draft.publish(files);
+}
+
+// Another node may have done it, before or meanwhile, without the client hearing so.
+void publish(const SharedDraft& draft, const pb::ExportStep& step) {
+  try {
+    if (!draft.is_published()) check_and_publish(draft, step);
+  } catch (const std::exception&) {
+    if (!draft.is_published()) throw;
+  }
+  try {
+    draft.clear();
+  } catch (const std::exception& error) {
+    log("export_draft_left", "{}", error.what());
+  }
+}
+
+}  // namespace
+
+pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>& check) try {
+  check();
+  uint64_t text_bytes = step.publish().totals().bytes();
+  for (const pb::RangeView& range : step.part().table().ranges()) text_bytes += range.totals().bytes();
+  const Roots roots(node_.cluster.get()->output_roots, "output");
+  const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()), roots,
+                                       {node_.store.scratch(), text_bytes});
+  if (step.has_begin()) return to_id_set(begin(*draft, step));
+  if (step.has_find_mark()) draft->open_note(mark_name(step));
+  if (step.has_part()) write(*client(), *draft, step, check);
+  if (step.has_publish()) publish(*draft, step);
+  return {};
+} catch (const std::filesystem::filesystem_error& error) {
+  fail(Fault::kDisk, "{}", error.what());  // this machine's own trouble, such as a barred mount point
+}
+
+std::shared_ptr<ClusterClient> Exporter::client() {
+  constexpr uint32_t kBatchBytes = 512 << 10;
+  constexpr uint64_t kLeastMergeBytes = 6 << 20;
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<ClusterClient> client = client_.lock();
+  if (client) return client;
+  const auto cluster = node_.cluster.get();
+  const auto merge_bytes = static_cast<int64_t>(std::max(cluster->memory_bytes / 16, kLeastMergeBytes));
+  client_ = client =
+      std::make_shared<ClusterClient>(*cluster, std::make_shared<ReadBudget>(kBatchBytes, merge_bytes));
+  return client;
+}
+
+}  // namespace prefixsort
