@@ -76,7 +76,7 @@ few owners. That costs time only.
 
 A job that only adds keys cannot start from scratch. Its base takes part in each range as one more slice. While a holder of the base owns the range, that slice crosses no link,
 so its 3,804 bytes are free, and so are 15/8 of the prefixes of its keys, as far as the holders have proven them. An attempt that moves the base gives both up first.
-If the ranges do not fit even so, the plan joins them, and the base is priced as one more source. [The bug](bug-merge-cannot-pay-with-no-fault.md) has the steps.
+If the ranges do not fit even so, the plan joins them, and the base is priced as one more source. [The bug](bugs/merge-cannot-pay-with-no-fault.md) has the steps.
 
 ## Why it holds under faults
 
@@ -119,7 +119,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
 
 | Case | What happens |
 |---|---|
-| A node is silent, and redoing its work costs too much. A job [keeps room for one loss](bug-dead-node-costs-all-patience.md), so this takes more than one fault, or heads that cost nearly all that they earn | The job waits. If the node returns, nothing is done twice. If it restarts, or `--patience` ends, it has crashed, and the job goes on without the bound |
+| A node is silent, and redoing its work costs too much. A job [keeps room for one loss](bugs/dead-node-costs-all-patience.md), so this takes more than one fault, or heads that cost nearly all that they earn | The job waits. If the node returns, nothing is done twice. If it restarts, or `--patience` ends, it has crashed, and the job goes on without the bound |
 | A node is slow | The job goes at its pace until other ranges have earned enough |
 | Attempts keep failing, as on full disks, with every node alive | The job fails after `--patience`, within the bound, and says so |
 
@@ -134,7 +134,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
 - The cluster has at most 100 keepers.
 - A merge can name its base's ranges, at about 10 bytes each in all. With next to no D left, the allowance covers over 10,000 ranges a node. A merge that cannot even pay for that fails.
 - The lists of splits fit. A loaded chunk of 64 MB takes about 10 bytes to name, which its keys' prefixes pay for unless they are
-  blank lines. [Such chunks](bug-lists-of-chunks-can-pass-the-bound.md) are named in stretches, and what they cost beyond half of the nodes' allowances is paid from the budget.
+  blank lines. [Such chunks](bugs/lists-of-chunks-can-pass-the-bound.md) are named in stretches, and what they cost beyond half of the nodes' allowances is paid from the budget.
   A job has at most 100 datasets of 32 loads each, and 3,072 loads of one blank line cost 136 KB of the 786 KB of three nodes.
 
 ## Details of counting
@@ -142,7 +142,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
 A reply is counted as its request is. Deleting a job's files counts as its
 `mirror` if the table is mirrored, and otherwise as `sort`, or `load` for chunks.
 
-A report cannot hold the bytes of its own storing, so a [record of fixed size](bug-report-shrinks-after-leader-change.md) follows it. That and the report's
+A report cannot hold the bytes of its own storing, so a [record of fixed size](bugs/report-shrinks-after-leader-change.md) follows it. That and the report's
 storing after a deletion are among the job's records, as priced above.
 
 `repeated_bytes` is the part of the total that was sent again, raced, or relayed on a second hop. If an owner cannot say

@@ -93,7 +93,7 @@ confirmed a write, one that has forgotten nothing. Any of these ensures it:
 1. **Two of every such set answer.** At most one of the two is old. With four keepers, any two sets of three share two. With six,
    any two sets of four do. So an even number needs nothing more, and covers a virtual machine restored with its memory too.
 2. **One answers that has not restarted** since a leader found it up to date. It reports its last write from memory. Among three or five it must also have
-   [kept in touch](bug-snapshot-with-memory-undoes-a-write.md) with a majority.
+   [kept in touch](bugs/snapshot-with-memory-undoes-a-write.md) with a majority.
 3. **All answer.**
 
 With three or five keepers, two majorities share only one, so the second rule carries a cluster through the loss of a machine.

@@ -12,7 +12,7 @@
 | unchanged | 0.31, 0.33, 0.33 | 0.68, 0.70, 0.71 | 2.2, 2.3, 2.5 | 3.7, 3.6, 3.9 |
 
 A first night is as before. An appended night takes about a quarter longer, a rewritten one an eighth, and an unchanged one twice as long. The likely causes are that a later night now
-[reads both copies of its base](bug-later-night-commits-unread-damage.md), which grows with the table and the slowness of its disks, and reads its new copies back. The fixes were not timed one by one.
+[reads both copies of its base](bugs/later-night-commits-unread-damage.md), which grows with the table and the slowness of its disks, and reads its new copies back. The fixes were not timed one by one.
 At 1dfd55f, before copies were read back, the three later nights took 0.88, 1.26 and 0.67 s against 0.79, 1.24 and 0.32 (medians). Bytes changed by 1 to 2% on an appended night.
 
 ## At the published size

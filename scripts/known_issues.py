@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Rewrites the README's list of open cases from their marks. Run it after adding or deleting one."""
+"""Rewrites the manual's list of open cases from their marks. Run it after adding or deleting one."""
 
 from pathlib import Path
 
@@ -9,11 +9,11 @@ END = "<!-- End of the written list. -->\n"
 
 
 def main() -> None:
-    readme = ROOT / "README.md"
-    before, rest = readme.read_text().split(BEGIN)
+    page = ROOT / "docs/known-issues.md"
+    before, rest = page.read_text().split(BEGIN)
     _, after = rest.split(END)
     issues = {mark.read_text().splitlines()[0] for mark in ROOT.glob("tests/cases/open/*")}
-    readme.write_text(before + BEGIN + "".join(f"- {issue}\n" for issue in sorted(issues)) + END + after)
+    page.write_text(before + BEGIN + "".join(f"- {issue}\n" for issue in sorted(issues)) + END + after)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,14 @@
+# One late refusal by one disk ended the waits for a mirror
+
+Found by a tester, a model. It came with [the fix for busy machines](busy-machines-wait-for-room.md), and is in no release.
+
+**How it showed.** A disk filled under a copy that had run for 50 s. A merge and `job wait --mirrored` failed at once, although three other disks had room (2 of 2).
+
+**Cause.** The stretch of refusals began when the first refused copy did, so that copy alone could cover a waiter's patience.
+
+**Fix.** At most 12 s of a refused copy's time count, so a wait ends only after three refusals or more, unless the disks rest between them.
+At first only the first refusal was capped, and a tester showed the same with a second: the case `early-and-late-refusal-fail-merge`.
+
+**Cost.** None in format or protocol. Where refusals take over 12 s, a hopeless wait ends that much later.
+
+**Tests.** The cases `one-late-refusal-fails-merge` and `one-late-refusal-fails-drain` (a tester saw `cluster drain` fail in the same way, 2 of 2), and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.
