@@ -38,6 +38,9 @@ constexpr int64_t silence_limit_ms(size_t nodes) {
 constexpr int64_t kMostDoubtMs = 16'000;
 constexpr int64_t longest_silence_ms(size_t nodes) { return silence_limit_ms(nodes) + kMostDoubtMs; }
 
+// A node accepts tokens for this long after it has asked the keepers whether its secrets are current.
+constexpr int64_t secrets_lease_ms(size_t nodes) { return longest_silence_ms(nodes); }
+
 // How often a node looks whether a heartbeat or an election is due.
 constexpr int64_t tick_ms(size_t nodes) { return std::min<int64_t>(heartbeat_ms(nodes) / 8, 250); }
 
