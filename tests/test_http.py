@@ -102,7 +102,7 @@ def test_every_operation_needs_the_token(api):
     assert api.get("/v1/tables/http")["keys"] == len(KEYS)
 
 
-def test_the_read_only_token_allows_every_get_and_nothing_else(api, shared_cluster):
+def test_the_read_only_token_allows_only_gets_and_not_of_takedowns(api, shared_cluster):
     token = (shared_cluster.folder / "secrets" / "read-only-token").read_text().strip()
     reader = {"Authorization": f"Bearer {token}"}
     job = api.get("/v1/tables/http")["job"]
@@ -110,7 +110,8 @@ def test_the_read_only_token_allows_every_get_and_nothing_else(api, shared_clust
         target = path.format(table="http", job=job, part=0, takedown=1)
         target += "?url=example.org" * path.endswith("/cdx")
         for method in set(operations) - {"parameters"}:
-            api.call(method.upper(), target, None, reader, 200 if method == "get" else 403)
+            allowed = method == "get" and "takedowns" not in path
+            api.call(method.upper(), target, None, reader, 200 if allowed else 403)
     assert api.get("/v1/tables/http/keys", headers=reader) == as_lines(KEYS)
 
 

@@ -69,7 +69,7 @@ void refuse(HttpConnection& connection, ResponseHead head, std::string_view mess
   connection.respond(head, to_text({{"error", message}}, -1));
 }
 
-void route(Gateway& gateway, HttpConnection& connection, const Target& target) {
+void route(Gateway& gateway, HttpConnection& connection, const Target& target, Gateway::Access access) {
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
@@ -80,6 +80,8 @@ void route(Gateway& gateway, HttpConnection& connection, const Target& target) {
       if (!names) continue;
       allowed.push_back(route.method == "GET" ? "GET, HEAD" : route.method);
       if (route.method != method) continue;
+      if (route.is_confidential && access != Gateway::Access::kFull)
+        throw HttpError(403, "the read-only token may not see this; send the one in the file 'token'");
       target.allow_only(route.parameters);
       if (method != "GET" && is_conditional(connection.request()) &&
           std::ranges::count(route.parameters, "if_version") == 0)
@@ -110,7 +112,7 @@ void serve_request(Gateway& gateway, HttpConnection& connection, const std::func
     }
     on_authorized();
     connection.go_on_while([&] { return gateway.access_of(request) != Gateway::Access::kNone; });
-    route(gateway, connection, target);
+    route(gateway, connection, target, access);
   } catch (const ClientGone&) {
     throw;
   } catch (const std::exception& error) {

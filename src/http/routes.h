@@ -27,10 +27,11 @@ struct ApiCall {
 Json parse_fields(const std::string& text);
 
 struct Route {
-  std::string_view method;  // a GET also serves HEAD, and the read-only token allows it
+  std::string_view method;  // a GET also serves HEAD
   std::string_view path;    // a star stands for one step
   void (*serve)(const ApiCall&);
   std::vector<std::string_view> parameters;
+  bool is_confidential = false;  // a GET that the read-only token does not allow
 };
 
 // docs/openapi.yaml describes them all.

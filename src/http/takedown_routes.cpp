@@ -42,7 +42,7 @@ void lift(const ApiCall& call) {
 }  // namespace
 
 std::vector<Route> takedown_routes() {
-  return {{"GET", "/v1/tables/*/takedowns", list},
+  return {{.method = "GET", .path = "/v1/tables/*/takedowns", .serve = list, .is_confidential = true},
           {"POST", "/v1/tables/*/takedowns", add},
           {"POST", "/v1/tables/*/takedowns/*/lift", lift}};
 }

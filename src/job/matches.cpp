@@ -1,6 +1,7 @@
 #include "job/matches.h"
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace prefixsort {
 
@@ -47,21 +48,15 @@ void MatchCount::add_reused(const pb::InputFiles& files) {
   if (!files.has_matches()) most_unhashed_ += listed_;
 }
 
-// If a listed key with a CR is in the table, the CRs are taken to be meant.
+// If a listed key with a CR is in the table, the CRs are taken to be meant. Of a line with a CR inside, only
+// the first key can be a near miss, so such a line is proof enough.
 void MatchCount::check() const {
-  if (signs_.with_cr()) return;
-  // Only the first key of such a line can be a near miss.
-  if (!inner_cr_.empty())
-    fail(
-        Fault::kBadInput,
-        "the --remove list has CR line ends, as in {:?}, but the keys do not. Convert it to LF line ends, as "
-        "mac2unix does",
-        inner_cr_);
-  if (!signs_.has_near_miss()) return;
+  if (signs_.with_cr() || (inner_cr_.empty() && !signs_.has_near_miss())) return;
+  // The read-only token may see a job's error, so that must not quote a key, which may be taken down.
+  log("listed_with_cr", "{:?}", inner_cr_.empty() ? signs_.near_miss() : inner_cr_);
   fail(Fault::kBadInput,
-       "the --remove list has CRLF or CR line ends, but the keys do not: '{}' is listed with a CR after it, "
-       "and would stay. Convert the list to LF line ends, as dos2unix does",
-       signs_.near_miss());
+       "the --remove list has CRLF or CR line ends, but the keys do not, so they would stay; the leader's "
+       "log quotes one. Convert the list to LF line ends, as dos2unix or mac2unix does");
 }
 
 pb::Matches MatchCount::sum() const {
