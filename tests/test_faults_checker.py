@@ -125,6 +125,7 @@ def failure(error, **changes):
 
 HIDDEN = (KEYS["old"][-1], KEYS["new"][-1])
 DROPPED = [takedown(22), submit(32, "old", takedowns=[takedown(22)]) | {"job": "again"}, lift(36)]
+KEPT_HIDDEN = [takedown(22), submit(32, "more", verb="merge", takedowns=[takedown(22)]), lift(36)]
 MISSED_ITS_TABLE = [submit(32, "more", "--detach", verb="merge")]
 MISSED_ITS_TABLE += [report("more", state="failed", error="there is no table named t", seconds=33)]
 MADE_AGAIN = [command("rm", 22), submit(30.5, "random", "--detach"), command("wait", 36, job="random")]
@@ -171,6 +172,7 @@ DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
         [takedown(22), lift(24), cat(26, KEYS["new"])],
         [at(0, "only_hold_ups"), command("rm", 22), *MISSED_ITS_TABLE],
         [*DROPPED, cat(38, shown("old"))],
+        [*KEPT_HIDDEN, cat(38, MERGED)],
         replicated(1),
         replicated(1.2, again=0.2),
     ],
@@ -235,6 +237,7 @@ def test_an_honest_record_passes(events):
         ("history", [takedown(22, id=2)]),
         ("history", [takedown(22), takedown(24, "list", json={"takedowns": []})]),
         ("history", [*DROPPED, cat(38, KEYS["old"])]),
+        ("history", [*KEPT_HIDDEN, cat(38, [key for key in MERGED if key not in HIDDEN])]),
         ("hold-up", [at(0, "only_hold_ups"), failure("n1 did not answer")]),
         ("hold-up", [at(0, "only_hold_ups"), *struck("cut_off", 0, 1), failure("the bound cannot pay")]),
         ("hold-up", [at(0, "only_hold_ups"), *struck("reset_connections", 0, 1), failure("it cannot pay")]),

@@ -95,10 +95,9 @@ def test_a_list_that_is_cut_by_range_removes_just_what_it_names(shared_cluster, 
     cluster, keys = shared_cluster, pages(100_000, 1)
     added = pages(60_000, 2, b"h7/8") + pages(500, 3) if case == "flood" else pages(3000, 2)
     listed = set(keys[::20] + (added if case == "all_listed" else added[::7]))
-    if case == "takedown":
-        submit(cluster, name, keys=[b"key"])
-        cluster.run("takedown", "add", name, "--prefix=h3")
     submit(cluster, name, "--mirror=before-commit", keys=keys + keys[:900])
+    if case == "takedown":
+        cluster.run("takedown", "add", name, "--prefix=h3")
     (tmp_path / "list").write_bytes(as_lines(listed))
     words = ["merge", name, "--local", place(cluster, name, deal(added, 4)), "--remove", tmp_path / "list"]
     words += {"prefix": ["--remove-prefix=h3"], "unique": ["-u"]}.get(case, [])
@@ -114,12 +113,15 @@ def test_a_list_that_is_cut_by_range_removes_just_what_it_names(shared_cluster, 
         job = job_of(cluster.run(*words))
     report = report_of(cluster, job)
     left = [key for key in keys + keys[:900] + added if key not in listed]
-    left = [key for key in left if case not in ("takedown", "prefix") or not key.startswith(b"h3")]
+    left = [key for key in left if case != "prefix" or not key.startswith(b"h3")]
+    if case == "takedown":
+        assert read(cluster, name) == sorted(key for key in left if not key.startswith(b"h3"))
+        cluster.run("takedown", "lift", name, 1)
     assert read(cluster, name) == sorted(set(left) if case == "unique" else left)
     assert report["distinguishing_prefix_sum"] == distinguishing_prefix_sum(left)
     assert report["bytes"]["sort"] <= report["sort_bound"]
     assert report["keys"] + sum(report["dropped"].values()) == report["input_keys"]
-    assert case == "takedown" or report["listed"]["unmatched"] == 0
+    assert report["listed"]["unmatched"] == 0
 
 
 def test_a_merge_sends_a_long_list_once_however_many_nodes_there_are(make_cluster, tmp_path):

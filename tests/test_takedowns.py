@@ -1,11 +1,12 @@
-"""Takedowns: keys that no read gives and every later job leaves out."""
+"""Takedowns: keys that no read gives, which a later submit leaves out and a merge keeps."""
 
 import gzip
+import shutil
 import subprocess
 
 import pytest
 from cluster_fixture import Cluster
-from http_client import Api
+from http_client import SPECIFICATION, Api
 from placed_input import check_answer, deal, place, report_of
 from sorted_keys import as_lines, job_of, read, submit
 
@@ -60,7 +61,7 @@ def test_no_read_of_any_version_gives_the_keys(nodes, name):
 
 
 @pytest.mark.parametrize("kind", ["local", "upload"])
-def test_later_jobs_leave_the_keys_out_and_still_reuse_files(nodes, name, kind):
+def test_later_submits_leave_the_keys_out_and_still_reuse_files(nodes, name, kind):
     pattern = place(nodes, name, deal(KEYS, 4))
     source = ["--local", pattern] if kind == "local" else sorted(nodes.inputs.glob(f"{name}-*"))
 
@@ -82,7 +83,7 @@ def test_later_jobs_leave_the_keys_out_and_still_reuse_files(nodes, name, kind):
     night(sorted(LEFT + LISTED))
     nodes.run("merge", name, stdin=as_lines([PREFIX.encode() + b"/new", b"zzz"]))
     nodes.run("takedown", "lift", name, first)
-    assert read(nodes, name) == sorted([*LEFT, *LISTED, b"zzz"])
+    assert read(nodes, name) == sorted([*LEFT, *LISTED, PREFIX.encode() + b"/new", b"zzz"])
 
 
 def test_it_waits_for_no_job_and_outlasts_its_table(nodes, name):
@@ -130,6 +131,41 @@ def test_the_list_keeps_lifted_ones_with_times_and_reasons(nodes, name):
     api.call("POST", f"{path}/9/lift", status=404)
     for body in [{}, {"prefixes": [""]}, {"keys": [1]}, {"prefix": "a"}, {"keys": ["a\nb"]}]:
         api.call("POST", path, body, status=400)
+
+
+def read_only_token(cluster):
+    return (cluster.folder / "secrets" / "read-only-token").read_text().strip()
+
+
+def test_no_route_tells_the_read_only_token_what_was_taken_down(nodes, name, tmp_path):
+    api = Api(nodes)
+    api.token = read_only_token(nodes)
+    submit(nodes, name, "--part-size=32K", keys=[b"org,a)/", *(b"org,sealed)/%d" % at for at in range(9000))])
+    take_down(nodes, name, "--prefix=org,sealed)", "--reason=a sealed order")
+    jobs = [job_of(nodes.run("merge", name, "/dev/null", "--remove-prefix=org,sealed)/1"))]
+    for text in b"org,sealed)/2\r\n", b"org,sealed)/x\rorg,sealed)/2\r":
+        (tmp_path / "list").write_bytes(text)
+        done = nodes.run("merge", name, "/dev/null", "--remove", tmp_path / "list", check=False)
+        assert b"CR line ends" in done.stderr
+        jobs.append(job_of(done))
+    paths = ["/", *(path for path, operations in SPECIFICATION["paths"].items() if "get" in operations)]
+    for target in {path.format(table=name, job=job, part=0) for path in paths for job in jobs}:
+        query = "?url=sealed.org/*" * target.endswith("/cdx")
+        response = api.open("GET", target + query)
+        assert response.status == (403 if target.endswith("/takedowns") else 200), target
+        assert b"sealed" not in bytes(response.headers) + response.read(), target
+    assert api.open("HEAD", f"/v1/tables/{name}/takedowns").status == 403
+
+
+def test_the_nodes_own_protocol_refuses_the_read_only_token(nodes, name, tmp_path):
+    submit(nodes, name, keys=KEYS)
+    take_down(nodes, name)
+    shutil.copytree(nodes.folder / "secrets", tmp_path / "secrets")
+    words = "takedown", "list", name, "--cluster", shutil.copy(nodes.file, tmp_path)
+    assert PREFIX.encode() in nodes.run(*words).stdout
+    (tmp_path / "secrets" / "token").write_text(read_only_token(nodes))
+    done = nodes.run(*words, check=False)
+    assert (done.returncode, done.stdout) == (1, b"") and b"secret differs" in done.stderr
 
 
 def test_what_would_not_do_as_meant_is_refused(nodes, name):

@@ -205,7 +205,7 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
         return jobs_.keep_base(request.for_load(), tables_.offer_dataset(request.get_dataset_files()));
       });
     case pb::Request::kLocateRemovals:
-      return answer([&] { return locate_removals(context_, call->charge.job, request.locate_removals()); });
+      return answer([&] { return locate_removals(context_, call->charge.job); });
     case pb::Request::kListVersions:
       return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
     case pb::Request::kRollback:

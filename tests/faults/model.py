@@ -7,7 +7,7 @@ import itertools
 import os
 from collections.abc import Iterable, Iterator
 
-from .answers import option, options
+from .answers import is_merge, option, options
 from .inputs import as_text
 from .nights import lines_by_file
 from .record import Event
@@ -70,7 +70,9 @@ class Version:
         skips = "--skip-cdx-header" in submit["words"]
         lines = itertools.chain(base, *(map(without_headers, files) if skips else files))
         # Whoever submits to a table with takedowns is the one who makes them, and so knows those in force.
-        takedowns = [named_by(one, "--prefix") for one in submit.get("takedowns", ())]
+        # A merge keeps their keys stored.
+        applied = () if is_merge(submit) else submit.get("takedowns", ())
+        takedowns = [named_by(one, "--prefix") for one in applied]
         self.input = sorted(without(lines, [named_by(submit, "--remove-prefix"), *takedowns]))
         self.keys = list(dict.fromkeys(self.input)) if "-u" in submit["words"] else self.input
 

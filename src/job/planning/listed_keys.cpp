@@ -6,9 +6,8 @@ namespace prefixsort {
 
 // An origin that has not seen the lists proves nothing of D, since all of its keys may go. But the base's
 // distinct keys that are not listed stay, and at most 257 of those have a prefix of under two bytes. A prefix
-// or a new takedown might take any number of them.
-void choose_to_apply_by_range(pb::JobRecord& record, const pb::Dataset& chunks, const pb::JobRecord& base,
-                              uint64_t base_distinct_keys) {
+// might take any number of them.
+void choose_to_apply_by_range(pb::JobRecord& record, const pb::Dataset& chunks, uint64_t base_distinct_keys) {
   constexpr uint64_t kShortestKeys = 257;
   Totals listed;
   for (const pb::Chunk& chunk : chunks.chunks()) {
@@ -16,9 +15,7 @@ void choose_to_apply_by_range(pb::JobRecord& record, const pb::Dataset& chunks, 
     if (!chunk.has_bounds()) return;
     listed += to_totals(chunk.totals());
   }
-  if (!record.spec().merge() || !is_applied_by_range(listed.keys, base_distinct_keys) ||
-      !std::ranges::includes(to_ids(base.takedowns()), to_ids(record.takedowns())))
-    return;
+  if (!record.spec().merge() || !is_applied_by_range(listed.keys, base_distinct_keys)) return;
   record.set_listed_bytes(listed.bytes);
   record.set_base_credit(2 * (base_distinct_keys - listed.keys - kShortestKeys));
 }

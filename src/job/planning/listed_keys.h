@@ -21,8 +21,7 @@ constexpr bool is_applied_by_range(uint64_t listed_keys, uint64_t table_keys) {
 
 // Sets the record's `listed_bytes` and `base_credit` if the job is to apply its lists by range. `chunks` are
 // its own.
-void choose_to_apply_by_range(pb::JobRecord& record, const pb::Dataset& chunks, const pb::JobRecord& base,
-                              uint64_t base_distinct_keys);
+void choose_to_apply_by_range(pb::JobRecord& record, const pb::Dataset& chunks, uint64_t base_distinct_keys);
 
 // The chunks of keys or prefixes to remove that may have some within the bounds, and who has them now.
 pb::RemovalChunks place_removals(const pb::Dataset& chunks, const JobFiles& files, const World& world,

@@ -151,6 +151,10 @@ void JobQueue::start(Open& open) {
   pb::JobRecord record = context_.records.job(open.job);
   invariant(record.state() == pb::JOB_QUEUED, "only a queued job starts");
   const pb::JobSpec& spec = record.spec();
+  if (spec.merge() && record.has_takedowns())
+    return end_unstarted(open.job, pb::JOB_FAILED,
+                         "an earlier release accepted this merge, and would have dropped the keys of "
+                         "takedowns for good; merge again");
   const bool begun = context_.records.get<pb::JobInput>("input", open.job).has_value() &&
                      spec.input_kind() != pb::INPUT_UPLOAD;
   const uint64_t base =
@@ -166,7 +170,6 @@ void JobQueue::start(Open& open) {
     record.set_base_job(base);
     choose_to_apply_by_range(
         record, context_.records.get<pb::Dataset>("chunks", open.job).value_or(pb::Dataset()),
-        context_.records.job(base),
         context_.records.get<pb::Report>("report", base).value_or(pb::Report()).distinct_keys());
     if (spec.layout().part_bytes() == 0)
       record.mutable_spec()->mutable_layout()->set_part_bytes(
@@ -484,7 +487,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   }
   record.clear_loading_for();
   record.set_state(pb::JOB_QUEUED);
-  if (const Ids takedowns = takedowns_to_apply(context_.records, spec.table(), request.base_job());
+  if (const Ids takedowns = takedowns_to_apply(context_.records, spec, request.base_job());
       !takedowns.empty())
     *record.mutable_takedowns() = to_id_set(takedowns);
   if (upload) {

@@ -28,10 +28,11 @@ bool has_lifted_takedown(const Records& records, const std::string& table, const
   return !std::ranges::includes(takedowns_in_force(records, table), to_ids(files.takedowns()));
 }
 
-Ids takedowns_to_apply(const Records& records, const std::string& table, uint64_t reused_job) {
+Ids takedowns_to_apply(const Records& records, const pb::JobSpec& spec, uint64_t reused_job) {
+  if (spec.merge()) return {};
   const pb::InputFiles reused = records.get<pb::InputFiles>("files", reused_job).value_or(pb::InputFiles());
   Ids ids;
-  std::ranges::set_union(takedowns_in_force(records, table), to_ids(reused.takedowns()),
+  std::ranges::set_union(takedowns_in_force(records, spec.table()), to_ids(reused.takedowns()),
                          std::back_inserter(ids));
   return ids;
 }

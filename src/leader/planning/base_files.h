@@ -12,9 +12,10 @@ std::optional<pb::InputFiles> reusable_files(const Records& records, uint64_t jo
 
 // Whether their version lacks keys that later ones must have.
 bool has_lifted_takedown(const Records& records, const std::string& table, const pb::InputFiles& files);
-// Those in force, and those that the version whose files a client has reused was made with. One of these that
-// was lifted during the upload must apply to the new files too, as if it had been lifted just after.
-Ids takedowns_to_apply(const Records& records, const std::string& table, uint64_t reused_job);
+// The takedowns whose keys a job leaves out. A merge has none, since no input could bring the keys back.
+// A submit has those in force, and those that the version whose files its client has reused was made with:
+// one that was lifted during the upload must apply to the new files too, as if it had been lifted just after.
+Ids takedowns_to_apply(const Records& records, const pb::JobSpec& spec, uint64_t reused_job);
 // Whether a version lacks keys that the job's removals might have matched.
 bool hides_matches(const pb::InputFiles& files, const pb::JobSpec& spec);
 

@@ -192,11 +192,11 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   return view;
 }
 
-pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool with_chunks) {
+pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job) {
   const pb::JobRecord& record = context.records.job(job);
   if (record.state() > pb::JOB_RUNNING) fail(Fault::kCancelled, "the job has ended");
   pb::RemovalChunks located;
-  if (const auto uploaded = with_chunks ? context.records.get<pb::Dataset>("chunks", job) : std::nullopt)
+  if (const auto uploaded = context.records.get<pb::Dataset>("chunks", job))
     located = place_removals(*uploaded, context.files.of_job(job), context.world, {});
   *located.mutable_taken_down() =
       context.hidden.offer(record.spec().table(), to_ids(record.takedowns()), {}, {});

@@ -11,7 +11,7 @@ pb::TableList list_tables(LeaderContext& context, TableManager& tables);
 pb::StatusReply view_status(LeaderContext& context);
 pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name);
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request);
-pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool with_chunks);
+pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job);
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request);
 pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request);
 

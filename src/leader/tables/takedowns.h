@@ -4,9 +4,9 @@
 
 namespace prefixsort {
 
-// A *takedown* hides keys from every reader of a table's name until it is lifted. Each job leaves out those
-// that are in force when it is submitted, so readers need only be told of the ones that their version's job
-// lacked.
+// A *takedown* hides keys from every reader of a table's name until it is lifted. A submit also leaves them
+// out, while a merge keeps them stored. A job's record names those that it left out, so readers of its
+// version need only be told of the others.
 
 // Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);

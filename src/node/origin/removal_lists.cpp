@@ -25,9 +25,9 @@ std::string ask_leader(NodeContext& node, uint64_t job, const pb::Request& reque
   }
 }
 
-pb::RemovalChunks locate(NodeContext& node, uint64_t job, bool with_chunks, const Check& check) {
+pb::RemovalChunks locate(NodeContext& node, uint64_t job, const Check& check) {
   pb::Request request;
-  request.set_locate_removals(with_chunks);
+  request.set_locate_removals(true);
   return parse<pb::RemovalChunks>(ask_leader(node, job, request, check));
 }
 
@@ -132,15 +132,11 @@ std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job, 
   };
   const auto turn = held->value.turn.take(check);
   if (held->value.lists) return held->value.lists;
-  const pb::RemovalChunks chunks = locate(node, job, true, check);
+  const pb::RemovalChunks chunks = locate(node, job, check);
   uint64_t listed_keys = 0;
   for (const pb::RemovalChunks::Placed& placed : chunks.chunks())
     listed_keys += placed.chunk().role() == pb::Chunk::REMOVED_KEYS ? placed.chunk().totals().keys() : 0;
   return held->value.lists = sort_removals(node, job, chunks, listed_keys <= kMostHashedKeys, check);
-}
-
-std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job, const Check& check) {
-  return sort_removals(node, job, locate(node, job, false, check), false, check);
 }
 
 std::shared_ptr<const Removals> fetch_listed_keys(NodeContext& node, uint64_t job,

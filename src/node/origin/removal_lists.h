@@ -9,9 +9,7 @@ namespace prefixsort {
 std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
                                                const std::function<void()>& callers_check);
 
-// Where the lists are applied by range: only the job's takedowns, or only some chunks of the lists.
-std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job,
-                                                const std::function<void()>& check);
+// Where the lists are applied by range: only some of their chunks.
 std::shared_ptr<const Removals> fetch_listed_keys(NodeContext& node, uint64_t job,
                                                   const pb::RemovalChunks& chunks,
                                                   const std::function<void()>& check);

@@ -146,19 +146,12 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   memory.reset();
   const Draft filtered(node.store.draft_path());
   if (command.has_removals() && runs.totals.keys > 0) {
-    const bool applies_lists =
-        origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes());
-    const auto removals =
-        (applies_lists ? fetch_removals : fetch_takedowns)(node, job, [&] { task.check(); });
-    if (applies_lists || !removals->taken_down.empty()) {
+    if (origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes())) {
+      const auto removals = fetch_removals(node, job, [&] { task.check(); });
       runs = remove_keys(runs, *removals, File::create(filtered.path()).bypassing_cache(bypass_cache),
                          run_file_options(node.limits.sort_bytes, 1), metadata);
-    }
-    if (!applies_lists) runs.prefix_credit = 0;
-    if (const uint64_t dropped = metadata.input().removed_lines(); !applies_lists && dropped > 0) {
-      // No range will see what the takedowns have dropped, and any of it may be listed too.
-      metadata.mutable_matches()->set_keys(dropped);
-      metadata.mutable_matches()->set_repeats(true);
+    } else {
+      runs.prefix_credit = 0;
     }
   }
   if (kept != nullptr) runs.paths.push_back(dropped.path());
