@@ -81,8 +81,7 @@ bool EtcdHistoryCheck::is_stuck() {
 // The client port stays silent until the member has joined in. The peer port answers while it runs.
 bool EtcdHistoryCheck::answers_peers(size_t member) const {
   try {
-    EtcdConnection(access_.credentials, cluster_.etcd[member].peer_address)
-        .post("/version", "", kEtcdProbeMs);
+    EtcdConnection(access_.credentials, cluster_.etcd[member].peer_address).ask("/version", "", kEtcdProbeMs);
     return true;
   } catch (const Error&) {
     return false;

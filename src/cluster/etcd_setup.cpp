@@ -262,6 +262,11 @@ EtcdSetup::Command EtcdSetup::command(int minor_version) const {
 
 EtcdSetup::Command EtcdSetup::rejoin(size_t peer, int minor_version) {
   refuse_twin();
+  // etcd would find this out only after the old member has gone: see its `isCompatibleWithCluster`.
+  if (const int needed = etcd_.cluster_minor_version(peer, kMembershipMs); minor_version < needed)
+    fail(Fault::kFailed,
+         "etcd 3.{0} cannot join members that run as 3.{1}: install etcd 3.{1} on this machine",
+         minor_version, needed);
   claim_member_list(peer);
   set_disk_aside();
   remove_members(peer, [&](const Json& entry) {

@@ -51,7 +51,8 @@ class EtcdSetup {
   // Founds the cluster if the disk is empty. Otherwise etcd goes by what the disk says.
   Command command(int minor_version) const;
   // Removes this member through `peer`, sets its disk aside, and adds it under a new id. Also removes the
-  // member that it replaces. Throws if etcd knows a later list of members than the cluster file.
+  // member that it replaces. Throws before any of that if etcd knows a later list of members than the cluster
+  // file, or would refuse this version.
   Command rejoin(size_t peer, int minor_version);
 
  private:

@@ -3,6 +3,8 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <array>
+#include <sstream>
 #include <thread>
 
 #include "base/clock.h"
@@ -19,9 +21,14 @@ constexpr std::chrono::milliseconds kPauseBetweenRounds{50};
 constexpr int64_t kElectionMs = 4000;
 constexpr unsigned kHttpOk = 200;
 
-// Bad request, not found, failed precondition, and out of space.
-bool is_final_refusal(unsigned status) {
-  return status == 400 || status == 404 || status == 412 || status == 429;
+// Whether every member would refuse the request, however often it is asked. The gateway maps gRPC's codes to
+// these statuses, and two of them also stand for a member that is behind or has just started: see etcd's
+// api/v3rpc/rpctypes/error.go.
+bool is_final_refusal(const EtcdConnection::Response& response) {
+  constexpr std::array kRefusals = {400U, 404U, 412U, 429U};
+  const auto says = [&](std::string_view words) { return response.body.find(words) != std::string::npos; };
+  return std::ranges::count(kRefusals, response.status) > 0 && !says("etcdserver: too many requests") &&
+         !says("etcdserver: not capable");
 }
 
 }  // namespace
@@ -71,13 +78,28 @@ std::optional<EtcdClient::Json> EtcdClient::try_call(const std::string& method, 
 
 EtcdClient::Json EtcdClient::call_member(size_t member, const std::string& method, const Json& request,
                                          int64_t timeout_ms, Charge charge, uint32_t most_bytes) {
+  return ask(member, "/v3/" + method, request.dump(), timeout_ms, charge, most_bytes);
+}
+
+int EtcdClient::cluster_minor_version(size_t member, int64_t timeout_ms) {
+  const std::string version =
+      ask(member, "/version", "", timeout_ms, {}, UINT32_MAX).value("etcdcluster", "");
+  int minor = 0;
+  if (!version.starts_with("3.") || !(std::istringstream(version.substr(2)) >> minor))
+    fail(Fault::kUnreachable, "etcd at {} gives its cluster's version as '{}'", access_.addresses[member],
+         version);
+  return minor;
+}
+
+EtcdClient::Json EtcdClient::ask(size_t member, const std::string& target, std::string body,
+                                 int64_t timeout_ms, Charge charge, uint32_t most_bytes) {
   const std::string& address = access_.addresses.at(member);
   if (!connection_ || connected_member_ != member)
     connection_ = std::make_unique<EtcdConnection>(access_.credentials, address);
   connected_member_ = member;
   EtcdConnection::Response response;
   try {
-    response = connection_->post("/v3/" + method, request.dump(), timeout_ms, most_bytes);
+    response = connection_->ask(target, std::move(body), timeout_ms, most_bytes);
   } catch (const Error&) {
     count_bytes(charge);
     connection_.reset();
@@ -87,8 +109,8 @@ EtcdClient::Json EtcdClient::call_member(size_t member, const std::string& metho
   Json answer = Json::parse(response.body, nullptr, false);
   // A streaming method reports failure inside a successful response.
   if (response.status != kHttpOk || !answer.is_object() || answer.contains("error"))
-    fail(is_final_refusal(response.status) ? Fault::kFailed : Fault::kUnreachable, "etcd at {} answered {}",
-         address, response.body);
+    fail(is_final_refusal(response) ? Fault::kFailed : Fault::kUnreachable, "etcd at {} answered {}", address,
+         response.body);
   return answer;
 }
 

@@ -47,6 +47,8 @@ class EtcdClient {
                    Charge charge = {}, uint32_t most_bytes = UINT32_MAX);
   // Asks the preferred member once. Nothing if its answer is late, or longer than `most_bytes`.
   std::optional<Json> try_call(const std::string& method, const Json& request, uint32_t most_bytes);
+  // The x of the version 3.x that the members have agreed on. Throws kUnreachable until they have.
+  int cluster_minor_version(size_t member, int64_t timeout_ms);
   // Whether the member answers a read that needs a quorum.
   bool member_serves(size_t member, int64_t timeout_ms = kEtcdProbeMs);
   // The same, but a member that runs gets the time to elect a new leader.
@@ -57,6 +59,8 @@ class EtcdClient {
   uint64_t wire_bytes() const { return wire_bytes_; }
 
  private:
+  Json ask(size_t member, const std::string& target, std::string body, int64_t timeout_ms, Charge charge,
+           uint32_t most_bytes);
   bool member_reads(size_t member, bool needs_quorum, int64_t timeout_ms);
   void count_bytes(Charge charge);
 

@@ -98,12 +98,13 @@ EtcdConnection::EtcdConnection(const EtcdCredentials& credentials, const std::st
 
 EtcdConnection::~EtcdConnection() = default;
 
-EtcdConnection::Response EtcdConnection::post(const std::string& target, std::string body, int64_t timeout_ms,
-                                              uint32_t most_bytes) {
+EtcdConnection::Response EtcdConnection::ask(const std::string& target, std::string body, int64_t timeout_ms,
+                                             uint32_t most_bytes) {
   State& state = *state_;
   if (!state.connected) state.connect(timeout_ms);
   timeout_ms += static_cast<int64_t>(body.size() / kSlowestBytesPerMs);
-  http::request<http::string_body> request(http::verb::post, target, 11, std::move(body));
+  const http::verb verb = body.empty() ? http::verb::get : http::verb::post;
+  http::request<http::string_body> request(verb, target, 11, std::move(body));
   request.set(http::field::host, "etcd");
   // A member that is cut off then refuses at once, rather than hold the request.
   request.set("Grpc-Metadata-hasleader", "true");

@@ -37,9 +37,10 @@ class EtcdConnection {
 
   // Connects first if need be. Throws kUnreachable if the member is silent for `timeout_ms` or answers with
   // more than `most_bytes`, after which the connection is of no more use.
-  Response post(const std::string& target, std::string body, int64_t timeout_ms,
-                uint32_t most_bytes = UINT32_MAX);
-  // After a post: whether the member takes clients' certificates only from authorities that this end trusts.
+  // It is a POST, or with no body a GET.
+  Response ask(const std::string& target, std::string body, int64_t timeout_ms,
+               uint32_t most_bytes = UINT32_MAX);
+  // After a call: whether the member takes clients' certificates only from authorities that this end trusts.
   bool trusts_no_other_authority() const;
   // Since the last call, TLS included.
   WireBytes take_wire_bytes();
