@@ -42,6 +42,20 @@ def test_an_open_file_is_emptied_only_by_a_sort_that_gets_to_its_output(tmp_path
     assert shell('"$0" sort /dev/null -o /dev/fd/3 3<>file; cat file', tmp_path) == b""
 
 
+@pytest.mark.parametrize("head", ["", "head"])
+@pytest.mark.parametrize(("opening", "kept"), [(">", ""), (">>", "old\n")])
+@pytest.mark.parametrize("name", ["/dev/stdout", "/dev/fd/3 3>&1"])
+def test_a_stream_keeps_what_others_write_to_it(tmp_path, name, opening, kept, head):
+    (tmp_path / "log").write_text("old\n")
+    shell(f'(printf "{head}"; echo key | "$0" sort -o {name}; echo foot) {opening}log', tmp_path)
+    assert (tmp_path / "log").read_text() == f"{kept}{head}key\nfoot\n"
+
+
+def test_an_input_is_replaced_even_if_it_is_open_for_appending(tmp_path):
+    (tmp_path / "file").write_text("b\na\n")
+    assert shell('"$0" sort file -o /dev/fd/3 3>>file; cat file', tmp_path) == b"a\nb\n"
+
+
 def test_standard_input_is_used_up(tmp_path):
     (tmp_path / "file").write_bytes(b"header\nb\na\n")
     assert shell('{ read header; "$0" sort; cat; } < file', tmp_path) == b"a\nb\n"

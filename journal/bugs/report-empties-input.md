@@ -10,4 +10,4 @@ A lead of a tester, a model. **It is fixed.**
 The next tester got past that with a pattern (the case `report-overwrites-matched-input`), so any other file that is not empty is refused too, unless it is standard output or error.
 Letting through whatever began with `{` still overwrote JSON lines (`report-overwrites-json-lines`). A report is now known by its first twelve bytes.
 
-**Test.** `test_a_report_that_is_named_by_mistake_destroys_no_input`, whose four forms failed before. **Cost.** A report that a script has rewritten must be removed first.
+**Test.** `test_a_report_that_is_named_by_mistake_destroys_no_input`, whose four forms failed before. **Cost.** A report that a script has rewritten had to be removed first, until [reports were parsed](reformatted-report-is-refused.md).

@@ -9,6 +9,6 @@ The kernel now also resolves the path before the links are followed by hand, so 
 
 **Test.** `tests/cases/connectors/sort_dev_fd_output_doubles.py`, and `tests/test_sort_files.py`.
 
-**Cost.** `-o /dev/stdout >> FILE` now empties FILE, as GNU sort does.
+**Cost.** `-o /dev/stdout >> FILE` emptied FILE, as GNU sort does, until [streams got one rule](report-erases-log.md).
 
 **A tester's try at this fix.** Emptying the file at the first write lost the input if a later write failed. The output now goes to scratch and is copied over the file at the end, after its room has been taken, which also replaced the detour for merges. A kill during that copy still spoils the file, and scratch needs room for the output (`test_a_failed_write_leaves_an_open_file_as_it_was`).

@@ -1,13 +1,12 @@
 #include <unistd.h>
 
-#include <fstream>
-
 #include "base/clock.h"
 #include "cli/client_files.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/file_operands.h"
 #include "cli/follow_job.h"
+#include "cli/report_file.h"
 #include "cli/terminal.h"
 #include "client/job_json.h"
 #include "client/job_spec.h"
@@ -28,37 +27,23 @@ struct SubmitOptions {
   bool detach = false;
 };
 
-void check_report(const SubmitOptions& options) {
-  const Path report = options.report;
+std::vector<Path> named_inputs(const SubmitOptions& options) {
   std::vector<Path> inputs = options.removed_keys;
   inputs.insert(inputs.end(), options.files.begin(), options.files.end());
   inputs.insert(inputs.end(), options.request.inputs.begin(), options.request.inputs.end());
   inputs.emplace_back("/dev/stdin");
-  std::error_code ignored;
-  for (const Path& input : inputs) {
-    if (is_regular_file(input, ignored) && equivalent(input, report, ignored))
-      fail(Fault::kUsage, "--report: {} is also the job's input", report.string());
-  }
-  const Path path =
-      std::filesystem::exists(report) ? report : std::filesystem::absolute(report).parent_path();
-  if (std::filesystem::is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
-  if (::access(path.c_str(), W_OK) != 0) {
-    fail(Fault::kFailed, "--report: cannot write {}: {}", report.string(), describe_errno(errno));
-  }
-  // An earlier report is empty by now. A pattern may match this, or `--report in/*` have named an input.
-  if (is_regular_file(report) && file_size(report) > 0 && !equivalent(report, "/dev/stdout", ignored) &&
-      !equivalent(report, "/dev/stderr", ignored))
-    fail(Fault::kUsage, "--report: {} holds something other than a report; remove it first", report.string());
+  return inputs;
 }
 
 void write_report(const ClusterClient& client, const pb::JobView& job, const std::string& path) {
   if (path.empty()) return;
-  std::ofstream file(path);
-  file << to_text(report_json(client, job));
-  file.close();
-  if (file) return;
-  fail(Fault::kDisk, "cannot write {}: {}. Job {} is {}; `prefixsort job report` has its report", path,
-       describe_errno(errno), job_name(job.record().id()), job_state_name(job.record().state()));
+  const std::string text = to_text(report_json(client, job));
+  try {
+    put_report(path, text);
+  } catch (const Error& error) {
+    fail(Fault::kDisk, "{}. Job {} is {}; `prefixsort job report` has its report", error.what(),
+         job_name(job.record().id()), job_state_name(job.record().state()));
+  }
 }
 
 // Hands the job over, and fills in its id as soon as it has one. It is queued from when the leader may have
@@ -108,7 +93,7 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
 }
 
 void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
-  if (!options.report.empty()) check_report(options);
+  if (!options.report.empty()) check_report(options.report, named_inputs(options));
   pb::JobView view;
   pb::JobRecord& record = *view.mutable_record();
   *record.mutable_spec() = options.request.to_spec();

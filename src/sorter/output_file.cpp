@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <poll.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -18,18 +17,13 @@
 #include "base/clock.h"
 #include "base/direct_io.h"
 #include "base/error.h"
+#include "base/stream.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr uint64_t kWindowBytes = OutputFile::kFillMemoryBytes;
 constexpr size_t kLeastMappedBytes = 256 << 10;
-
-[[noreturn]] void fail_to_write(const Path& path) {
-  const int number = errno;
-  fail(Fault::kDisk, "cannot write {}: {}{}", path.string(), describe_errno(number),
-       number == ENOSPC ? "; free some space and try again" : "");
-}
 
 // Copying over the file would work, but then a kill would spoil it. So that is the user's choice.
 [[noreturn]] void fail_to_replace(const Path& path) {
@@ -42,31 +36,6 @@ constexpr size_t kLeastMappedBytes = 256 << 10;
 File adopt(int descriptor, const Path& path) {
   if (descriptor < 0) fail_to_write(path);
   return {descriptor, path};
-}
-
-void write_stream(const File& file, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t put = ::write(file.descriptor(), bytes.data(), bytes.size());
-    if (put >= 0) {
-      bytes.remove_prefix(static_cast<size_t>(put));
-    } else if (errno == EAGAIN) {
-      pollfd waiting{file.descriptor(), POLLOUT, 0};
-      ::poll(&waiting, 1, -1);
-    } else if (errno != EINTR) {
-      fail_to_write(file.path());
-    }
-  }
-}
-
-// Stops at a link in /proc, such as /dev/stdout leads to: that names an open file, not a place.
-Path follow_links(Path path) {
-  constexpr int kMaxLinks = 40;
-  for (int links = 0; links < kMaxLinks && std::filesystem::is_symlink(path); ++links) {
-    struct statfs system{};
-    if (::statfs(path.parent_path().c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) break;
-    path = path.parent_path() / std::filesystem::read_symlink(path);
-  }
-  return path;
 }
 
 // Leaves none of the pages resident. On failure a plain write names the cause, if there is one.
@@ -85,11 +54,14 @@ Path draft_name_for(const Path& target) {
 
 }  // namespace
 
-OutputFile::OutputFile(const Path& path, const Path& scratch) {
+OutputFile::OutputFile(const Path& path, const Path& scratch, const FileNames& inputs) {
   if (path.empty()) {
     file_ = adopt(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0), "standard output");
     return;
   }
+  is_input_ = inputs.lead_to(path);
+  if (!is_input_) file_ = open_stream(path);
+  if (file_.is_open()) return;
   // The kernel follows the links first, since it refuses some that others have planted.
   struct stat old{};
   const bool exists = ::stat(path.c_str(), &old) == 0;
@@ -113,7 +85,7 @@ OutputFile::OutputFile(const Path& path, const Path& scratch) {
 }
 
 // Its room is taken first, so that a full disk leaves the old content.
-void OutputFile::copy_to_open_file(bool must_sync) const {
+void OutputFile::copy_to_open_file() const {
   const int descriptor = open_file_.descriptor();
   const uint64_t bytes = file_.size();
   if (bytes > 0 && ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(bytes)) != 0 &&
@@ -122,7 +94,7 @@ void OutputFile::copy_to_open_file(bool must_sync) const {
   for (uint64_t at = 0; at < bytes; at += kWindowBytes)
     open_file_.write_at(at, file_.read_at(at, std::min(kWindowBytes, bytes - at)));
   if (::ftruncate(descriptor, static_cast<off_t>(bytes)) != 0) fail_to_write(open_file_.path());
-  if (must_sync) open_file_.sync();
+  if (is_input_) open_file_.sync();
 }
 
 void OutputFile::open_draft(const Path& path, unsigned mode) {
@@ -197,8 +169,8 @@ void OutputFile::fill(const Claim& claim) const {
   }
 }
 
-void OutputFile::commit(const FileNames& inputs) {
-  if (open_file_.is_open()) copy_to_open_file(inputs.lead_to(open_file_.path()));
+void OutputFile::commit() {
+  if (open_file_.is_open()) copy_to_open_file();
   if (target_.empty()) return;
   mapping_.reset();
   if (::ftruncate(file_.descriptor(), static_cast<off_t>(claimed_bytes_)) != 0) fail_to_write(file_.path());
@@ -206,7 +178,7 @@ void OutputFile::commit(const FileNames& inputs) {
   if (::close(::dup(file_.descriptor())) != 0) fail_to_write(file_.path());
   // Its owner may have changed who has access while the sort ran.
   if (std::filesystem::is_regular_file(target_)) copy_access(target_, file_);
-  if (inputs.lead_to(target_)) file_.sync();
+  if (is_input_) file_.sync();
   if (draft_name_.empty()) {
     draft_name_ = draft_name_for(target_);
     const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());

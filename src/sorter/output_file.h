@@ -10,12 +10,14 @@
 namespace prefixsort {
 
 // Where sorted text goes. A regular file is written as a draft beside its final place and appears whole
-// or not at all. Standard output, a pipe or a device is written as it is. An open file that is named
-// through /dev/fd cannot be renamed, so its draft lies in `scratch`, and is copied over it at the end.
+// or not at all. A stream (base/stream.h), a pipe or a device is written as it is. Any other open file that
+// is named through /dev/fd cannot be renamed, so its draft lies in `scratch`, and is copied over it at the
+// end.
 class OutputFile {
  public:
-  // An empty path is standard output. Symbolic links are followed, and stay.
-  OutputFile(const Path& path, const Path& scratch);
+  // An empty path is standard output. Symbolic links are followed, and stay. A file that is among the
+  // `inputs` is replaced, however it was opened.
+  OutputFile(const Path& path, const Path& scratch, const FileNames& inputs);
   OutputFile(const OutputFile&) = delete;
   OutputFile& operator=(const OutputFile&) = delete;
   ~OutputFile();
@@ -31,14 +33,14 @@ class OutputFile {
   void fill(const Claim& claim) const;
 
   // Puts the draft in place. If it replaces one of the inputs, it is first made to survive a power cut.
-  void commit(const FileNames& inputs);
+  void commit();
 
   static constexpr uint64_t kFillMemoryBytes = 2 << 20;  // resident during each `fill`
 
  private:
   void open_draft(const Path& path, unsigned mode);
   void remove_draft() const;
-  void copy_to_open_file(bool must_sync) const;
+  void copy_to_open_file() const;
   void grow(uint64_t offset);
   void map(uint64_t begin);
 
@@ -50,6 +52,7 @@ class OutputFile {
   uint64_t file_bytes_ = 0;
   std::shared_ptr<char> mapping_;  // from `mapped_from_` to `file_bytes_`
   uint64_t mapped_from_ = 0;
+  bool is_input_ = false;
   bool can_map_ = false;
   bool allocates_ahead_ = false;
 };

@@ -73,7 +73,7 @@ void merge_in_groups(SharedInput& input, size_t count, size_t most_open, OutputF
 
 void sort_files(const FileNames& names, const SortOptions& options) {
   SharedInput input(names);
-  OutputFile output(options.output, options.scratch_folders.front());
+  OutputFile output(options.output, options.scratch_folders.front(), names);
   const uint64_t expected_bytes = input.expected_bytes().value_or(0);
   const uint64_t memory_bytes = working_bytes(options, expected_bytes);
   const size_t threads = input.expected_bytes()
@@ -116,12 +116,12 @@ void sort_files(const FileNames& names, const SortOptions& options) {
     readers.clear();
     print_runs(std::move(runs), store, output, {memory_bytes, options.threads, options.unique});
   }
-  output.commit(names);
+  output.commit();
 }
 
 void merge_files(const FileNames& names, const SortOptions& options) {
   SharedInput input(names);
-  OutputFile output(options.output, options.scratch_folders.front());
+  OutputFile output(options.output, options.scratch_folders.front(), names);
   const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
   const size_t most_open = std::min((memory_bytes / SortedTextCursor::kMemoryBytes) - 1, spare_descriptors());
   if (names.size() <= std::min(most_open, options.batch_size) && !prints_over_input(names, options)) {
@@ -132,7 +132,7 @@ void merge_files(const FileNames& names, const SortOptions& options) {
   } else {
     merge_in_groups(input, names.size(), most_open, output, options);
   }
-  output.commit(names);
+  output.commit();
 }
 
 void check_files(const FileNames& names, const SortOptions& options) {
