@@ -1,40 +1,23 @@
 #include "http/cdx_columns.h"
 
-#include <array>
+#include <boost/regex.hpp>
 #include <cctype>
 #include <optional>
 #include <span>
 
+#include "base/error.h"
 #include "http/ascii.h"
+#include "http/surt.h"
 
 namespace prefixsort {
 namespace {
 
 using Layout = std::vector<std::string_view>;
+using Words = std::span<const std::string_view>;
 
-// A table keeps no header line, so a layout is known by its number of columns after the timestamp. These are
-// pywb's, with the widest first, and one of OpenWayback's.
-const std::vector<Layout>& layouts() {
-  static const std::vector<Layout> all = {
-      {"url", "mime", "status", "digest", "redirect", "robotflags", "length", "offset", "filename",
-       "orig.length", "orig.offset", "orig.filename"},
-      {"url", "mime", "status", "digest", "redirect", "robotflags", "offset", "filename", "orig.length",
-       "orig.offset", "orig.filename"},
-      {"url", "mime", "status", "digest", "redirect", "offset", "filename", "orig.length", "orig.offset",
-       "orig.filename"},
-      {"url", "mime", "status", "digest", "redirect", "robotflags", "length", "offset", "filename"},
-      {"url", "mime", "status", "digest", "redirect", "robotflags", "offset", "filename"},
-      {"url", "mime", "status", "digest", "redirect", "offset", "filename"},
-      {"url", "mime", "status", "digest", "offset", "filename"},
-      {"url", "mime", "status", "digest", "length"}};
-  return all;
-}
-
-constexpr size_t kStatus = 2;  // its place in every layout
-constexpr size_t kMostColumns = 12;
+constexpr size_t kDigest = 3;        // its place, if the head has no spaces
+constexpr size_t kUsualColumns = 9;  // 11, with the key and the timestamp
 constexpr size_t kMostWords = 48;
-// More than all spaces can add: if a line has a hash, that is its digest.
-constexpr size_t kDoubtWithoutHash = 2 * kMostWords;
 
 // Spaces beyond those lie in the first word, which is part of the URL.
 std::vector<std::string_view> last_words(std::string_view text) {
@@ -48,160 +31,137 @@ std::vector<std::string_view> last_words(std::string_view text) {
   return words;
 }
 
-// As `text/html`, `text/html,` or `text/html;charset=utf-8`.
-bool starts_with_type(std::string_view word) {
-  if (word.ends_with(',')) word.remove_suffix(1);
-  const std::string_view type = word.substr(0, word.find(';'));
-  return std::ranges::count(type, '/') == 1 && !type.starts_with('/') && !type.ends_with('/') &&
-         type.find_first_of(R"(()<>@,:\"[]?=)") == std::string_view::npos;
+std::string_view joined(Words words) { return {words.front().begin(), words.back().end()}; }
+
+// For a number that is not known, OutbackCDX writes -1 and others a dash.
+bool is_number(std::string_view word) { return word == "-" || word == "-1" || is_digits(word); }
+
+// At least 128 bits in Base32 or hex, perhaps after the name of the algorithm.
+bool is_hash(std::string_view word) {
+  word.remove_prefix(word.find(':') + 1);
+  return word.size() >= 26 &&
+         std::ranges::all_of(word, [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == '='; });
 }
 
-// Of the words of a URL and types, the last type's first. A type has spaces only in or before its parameters.
-size_t find_last_type(std::span<const std::string_view> words) {
-  size_t last = words.size() - 1;
-  for (size_t at = last; at > 0; --at) {
-    if (!starts_with_type(words[at])) continue;
-    if (at == last) return at;
-    const std::string_view next = words[at + 1];
-    const bool has_parameters = words[at].find(';') != std::string_view::npos || next.starts_with(';') ||
-                                next.starts_with("charset=");
-    if (has_parameters && words[last] != "-" && words[last] != "unk") return at;
-    break;
-  }
-  while (last > 1 && words[last - 1].ends_with(';') && words[last].find('=') != std::string_view::npos)
-    --last;
-  return last;
+bool names_archive(std::string_view word) {
+  static const boost::regex ending(R"(\.(w?arc|wacz|gz|zst)(\.open)?$)", boost::regex::icase);
+  return boost::regex_search(word.begin(), word.end(), ending);
 }
 
-// Whether a word begins with one of IANA's top-level types, one that servers send, or that of `other`.
-bool has_known_top_level(std::string_view word, std::string_view other) {
-  constexpr std::array<std::string_view, 10> kRegistered = {
-      "application", "audio", "font", "haptics", "image", "message", "model", "multipart", "text", "video"};
-  constexpr std::array<std::string_view, 4> kCustomary = {"binary", "chemical", "httpd", "unknown"};
-  const std::string top = lower_case(word.substr(0, word.find('/')));
-  return std::ranges::count(kRegistered, top) > 0 || std::ranges::count(kCustomary, top) > 0 ||
-         top.starts_with("x-") || lower_case(other).starts_with(top + '/');
+// Whether each word is what its column holds. Spaces can give a tail the length of a wider one.
+bool fits(const Layout& layout, Words tail) {
+  const bool has_length = std::ranges::count(layout, "length") > 0;
+  return std::ranges::equal(layout, tail, [&](std::string_view name, std::string_view word) {
+    if (name.ends_with("length") || name.ends_with("offset")) return is_number(word);
+    if (name == "robotflags" || (name == "redirect" && !has_length)) return !is_digits(word);
+    if (name != "filename" || name == layout.back()) return true;
+    if (is_number(word)) return word == "-" && has_length && tail.front() == "-";
+    return names_archive(word) || !names_archive(tail.back());
+  });
 }
 
-// A header that was sent twice gives a list, as `text/html; charset=utf-8, text/html`. A URL may end in
-// `1/2,` too, so the form alone is not enough.
-size_t find_type(std::span<const std::string_view> words) {
-  const size_t last = find_last_type(words);
-  if (words.back() == "-" || words.back() == "unk" || words.back() == "warc/revisit") return last;
-  const auto is_continued = [&](size_t at) {
-    return words[at].ends_with(',') || words[at].ends_with(';') || words[at + 1].starts_with(';');
-  };
-  size_t first = last;
-  for (size_t at = last - 1; at > 0 && is_continued(at); --at) {
-    if (starts_with_type(words[at]) && has_known_top_level(words[at], words[last])) first = at;
-  }
-  return first;
+// A table keeps no header line, so a layout is known by its length. These are pywb's, and one of
+// OpenWayback's.
+const Layout* find_layout(Words tail) {
+  static const std::vector<Layout> layouts = {
+      {"redirect", "robotflags", "length", "offset", "filename"},
+      {"redirect", "robotflags", "offset", "filename"},
+      {"redirect", "offset", "filename"},
+      {"offset", "filename"},
+      {"length"},
+      {"redirect", "robotflags", "length", "offset", "filename", "orig.length", "orig.offset",
+       "orig.filename"},
+      {"redirect", "robotflags", "offset", "filename", "orig.length", "orig.offset", "orig.filename"},
+      {"redirect", "offset", "filename", "orig.length", "orig.offset", "orig.filename"}};
+  const auto layout = std::ranges::find(layouts, tail.size(), &Layout::size);
+  return layout != layouts.end() && fits(*layout, tail) ? &*layout : nullptr;
 }
 
-// A hash in Base32 or hex, perhaps after the name of its algorithm.
-bool is_hash(std::string_view text) {
-  text.remove_prefix(text.find(':') + 1);
-  return text.size() >= 16 &&
-         std::ranges::all_of(text, [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == '='; });
+// Where the digest may be: at a hash, or in a line without one, in its usual place or after any number.
+std::vector<size_t> places_for_digest(Words words) {
+  std::vector<size_t> hashes;
+  std::vector<size_t> others;
+  for (size_t at = kDigest; at < words.size(); ++at) {
+    const bool has_moved = at != kDigest;
+    if (has_moved && !is_number(words[at - 1])) continue;
+    if (is_hash(words[at]) && (!has_moved || !is_digits(words[at - 2]))) hashes.push_back(at);
+    const bool is_status_or_type = is_digits(words[at]) || words[at].find('/') != std::string_view::npos;
+    if (!is_status_or_type || (!has_moved && words.size() == kUsualColumns)) others.push_back(at);
+  }
+  return hashes.empty() ? others : hashes;
 }
 
-// How many spaces each column that may have some is taken to have. The last file name has the rest.
-struct Spaces {
-  size_t in_url_and_mime = 0;
-  size_t in_filename = 0;
-};
+// The only hash, or else the usual place or the only one with a sound tail, if none comes before it.
+std::optional<size_t> find_digest(Words words) {
+  const std::vector<size_t> places = places_for_digest(words);
+  const auto has_tail = [&](size_t at) { return find_layout(words.subspan(at + 1)) != nullptr; };
+  if (places.empty()) return std::nullopt;
+  const size_t first = places[0];
+  if (places.size() == 1 && is_hash(words[first])) return first;
+  if (has_tail(first) && (first == kDigest || std::ranges::count_if(places, has_tail) == 1)) return first;
+  return std::nullopt;
+}
 
-// One way to give a line's words to the columns of a layout.
-class Reading {
- public:
-  Reading(const Layout& layout, const std::vector<std::string_view>& words, Spaces spaces)
-      : layout_(&layout), spaces_(spaces), all_spaces_(words.size() - layout.size()) {
-    size_t next = 0;
-    const auto take = [&](size_t count) {
-      const std::string_view::const_iterator begin = words[next].begin();
-      next += count;
-      return std::string_view(begin, words[next - 1].end());
-    };
-    const size_t head_words = kStatus + spaces.in_url_and_mime;
-    values_[0] = take(find_type({words.data(), head_words}));
-    values_[1] = take(head_words - next);
-    for (size_t at = kStatus; at + 1 < layout.size(); ++at)
-      values_[at] = take(1 + (layout[at] == "filename" ? spaces.in_filename : 0));
-    values_[layout.size() - 1] = take(words.size() - next);
+// A media type with any parameters. A header that was sent twice gives a list, as in `text/html, text/html`.
+bool may_be_type(std::string_view text) {
+  static const boost::regex start(
+      R"((-|unk)\z|[\w.+*-]+/[\w.+*-]+(,?\z| ?;|,? [\w-]+=)|)"
+      R"((application|audio|binary|font|image|message|model|multipart|text|video)/[\w.+*-]+,)",
+      boost::regex::icase);
+  return boost::regex_search(text.begin(), text.end(), start, boost::match_continuous);
+}
+
+bool has_key(std::string_view url, std::string_view urlkey) {
+  constexpr size_t kMostBytes = 16 << 10;
+  try {
+    return url.size() <= kMostBytes && to_surt(url) == urlkey;
+  } catch (const Error&) {
+    return false;  // it can be given none
   }
+}
 
-  // How much of it is unusual, or nothing if it cannot be right. A well-formed line is never read otherwise,
-  // even if its type is odd.
-  std::optional<size_t> doubt() const {
-    for (const std::string_view name : {"status", "length", "offset", "orig.length", "orig.offset"}) {
-      const std::string_view value = column(name).value_or("-");
-      if (value != "-" && !is_digits(value)) return std::nullopt;
-    }
-    const std::string_view mime = values_[1];
-    const std::string_view status = values_[kStatus];
-    const std::string_view digest = column("digest").value_or("");
-    const bool has_odd_mime = mime != "-" && mime != "unk" && mime.find('/') == std::string_view::npos;
-    const bool has_odd_digest = is_digits(digest) && digest.size() < 16;
-    const bool has_odd_filename =
-        column("filename").value_or("none").find_first_not_of("0123456789- ") == std::string_view::npos;
-    // Where columns have moved, those around them must bear it out.
-    if (all_spaces_ > 0 && has_odd_digest) return std::nullopt;
-    if (spaces_.in_url_and_mime > 0 && (status == "-" ? has_odd_mime : status.size() != 3))
-      return std::nullopt;
-    const bool may_be_in_redirect = column("length") == "-" && column("redirect") != "-";
-    if (all_spaces_ > spaces_.in_url_and_mime && (may_be_in_redirect || column("offset") == "-"))
-      return std::nullopt;
-    const bool has_late_digest =
-        digest == "-" && column("redirect").value_or("-").find_first_of("-./") == std::string_view::npos;
-    return (is_hash(digest) ? 0 : kDoubtWithoutHash) + all_spaces_ + spaces_.in_url_and_mime +
-           (has_odd_mime ? 2 : 0) + (has_odd_digest || has_late_digest ? 3 : 0) + (has_odd_filename ? 3 : 0);
+// How many of the head's words are the URL. The key was made from it, and so can prove where it ends.
+std::optional<size_t> find_url_end(std::string_view urlkey, Words head) {
+  if (head.size() == 2) return 1;
+  std::vector<size_t> by_key;
+  std::vector<size_t> by_type;
+  for (size_t end = 1; end < head.size(); ++end) {
+    if (has_key(joined(head.first(end)), urlkey)) by_key.push_back(end);
+    if (may_be_type(joined(head.subspan(end)))) by_type.push_back(end);
   }
-
-  Json fields() const {
-    Json fields;
-    for (size_t at = 0; at < layout_->size(); ++at) fields[std::string((*layout_)[at])] = values_[at];
-    return fields;
-  }
-
- private:
-  std::optional<std::string_view> column(std::string_view name) const {
-    const auto found = std::ranges::find(*layout_, name);
-    if (found == layout_->end()) return std::nullopt;
-    return values_[static_cast<size_t>(found - layout_->begin())];
-  }
-
-  const Layout* layout_;
-  Spaces spaces_;
-  size_t all_spaces_;
-  std::array<std::string_view, kMostColumns> values_;
-};
+  if (by_key.size() == 1) return by_key[0];
+  return by_type.size() == 1 ? std::optional(by_type[0]) : std::nullopt;
+}
 
 }  // namespace
 
-const std::vector<std::string_view>& cdx_column_names() { return layouts().front(); }
+const std::vector<std::string_view>& cdx_column_names() {
+  static const Layout names = split(
+      "url mime status digest redirect robotflags length offset filename orig.length orig.offset "
+      "orig.filename",
+      ' ');
+  return names;
+}
 
-// Indexers leave spaces in URLs, types and file names, so the reading that is least in doubt is taken.
-Json parse_cdx_columns(std::string_view text) {
+CdxColumns parse_cdx_columns(std::string_view urlkey, std::string_view text) {
   const std::vector<std::string_view> words = last_words(text.substr(0, text.find_last_not_of(" \r") + 1));
-  std::optional<Reading> best;
-  size_t least_doubt = SIZE_MAX;
-  for (const Layout& layout : layouts()) {
-    if (layout.size() > words.size()) continue;
-    const size_t spare = words.size() - layout.size();
-    for (size_t early = 0; early <= spare && spare + early < least_doubt; ++early) {
-      if (const std::string_view status = words[kStatus + early]; status != "-" && !is_digits(status))
-        continue;
-      const size_t most_late = layout.back() == "orig.filename" ? spare - early : 0;
-      for (size_t late = 0; late <= most_late; ++late) {
-        const Reading reading(layout, words, {early, late});
-        const size_t doubt = reading.doubt().value_or(SIZE_MAX);
-        if (doubt >= least_doubt) continue;
-        least_doubt = doubt;
-        best = reading;
-      }
-    }
+  const std::optional<size_t> digest = find_digest(words);
+  if (!digest) return {};
+  const Words head = Words(words).first(*digest - 1);
+  const Words tail = Words(words).subspan(*digest + 1);
+  const std::optional<size_t> url_end = find_url_end(urlkey, head);
+  const Layout* layout = find_layout(tail);
+
+  CdxColumns columns{.is_whole = url_end && layout != nullptr};
+  if (url_end) {
+    columns.fields["url"] = joined(head.first(*url_end));
+    columns.fields["mime"] = joined(head.subspan(*url_end));
   }
-  return best ? best->fields() : Json();
+  columns.fields["status"] = words[*digest - 1];
+  columns.fields["digest"] = words[*digest];
+  for (size_t at = 0; layout != nullptr && at < tail.size(); ++at)
+    columns.fields[std::string((*layout)[at])] = tail[at];
+  return columns;
 }
 
 }  // namespace prefixsort

@@ -50,10 +50,19 @@ CdxLine::CdxLine(std::string_view text)
 const Json& CdxLine::fields() const {
   if (!fields_.is_null()) return fields_;
   fields_ = {{"urlkey", urlkey_}, {"timestamp", timestamp_}};
-  Json more = is_cdxj() ? parse_object(rest_) : parse_cdx_columns(rest_);
-  if (more.is_discarded() && rest_.size() <= kMostMendedBytes) more = parse_object(with_valid_unicode(rest_));
-  is_understood_ = more.is_object();
-  if (!is_understood_) more = rest_.empty() ? Json::object() : Json{{"rest", rest_}};
+  Json more;
+  if (is_cdxj()) {
+    more = parse_object(rest_);
+    if (more.is_discarded() && rest_.size() <= kMostMendedBytes)
+      more = parse_object(with_valid_unicode(rest_));
+    is_understood_ = more.is_object();
+    if (!is_understood_) more = Json::object();
+  } else {
+    CdxColumns columns = parse_cdx_columns(urlkey_, rest_);
+    more = std::move(columns.fields);
+    is_understood_ = columns.is_whole;
+  }
+  if (!is_understood_ && !rest_.empty()) more["rest"] = rest_;
   for (const auto& [name, value] : more.items()) fields_.emplace(name, std::move(value));
   return fields_;
 }
@@ -75,14 +84,21 @@ bool CdxLine::is_understood() const {
   return is_understood_;
 }
 
-void CdxLine::check_can_have(std::string_view name) const {
+std::optional<std::string> CdxLine::certain_field(std::string_view name) const {
   constexpr size_t kShownBytes = 200;
-  if (name == "rest" || field(name)) return;
-  if (!is_understood_) {
+  std::optional<std::string> value = field(name);
+  if (!value && !is_understood() && !rest_.empty()) {
     fail(Fault::kUsage,
-         "the field '{}' cannot be found in this line, which is neither CDX nor simple CDXJ: {}", name,
-         text_.substr(0, kShownBytes));
+         "the field '{}' cannot be told in a line that is neither simple CDXJ nor CDX with clear columns. "
+         "Ask for "
+         "it as stored, or index it again without spaces in its values: {}",
+         name, text_.substr(0, kShownBytes));
   }
+  return value;
+}
+
+void CdxLine::check_can_have(std::string_view name) const {
+  if (name == "rest" || field(name)) return;
   if (!is_cdxj() && std::ranges::count(cdx_column_names(), pywb_name(name)) == 0) {
     fail(Fault::kUsage, "CDX lines have no field '{}', but urlkey, timestamp, {}", name,
          fmt::join(cdx_column_names(), ", "));

@@ -19,12 +19,15 @@ class CdxLine {
   std::string_view timestamp() const { return timestamp_; }
   bool is_cdxj() const { return rest_.starts_with('{'); }
 
-  // All fields, by pywb's names. What follows the timestamp in any other kind of line is the field "rest".
+  // All fields that can be told, by pywb's names. Unless the line is understood in full, all that follows its
+  // timestamp is the field "rest".
   const Json& fields() const;
   // Also by wayback's names.
   std::optional<std::string> field(std::string_view name) const;
+  // The same, but throws kUsage if the field may lie in a part of the line that is not understood.
+  std::optional<std::string> certain_field(std::string_view name) const;
   bool is_understood() const;
-  // Throws kUsage if the field would seem empty only because its name, or this kind of line, is not known.
+  // Throws kUsage if this is a CDX line, and no such line has the field.
   void check_can_have(std::string_view name) const;
   // Leaves `text` as it is.
   void set_field(const std::string& name, const std::string& value);

@@ -132,7 +132,7 @@ void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
       usual_prefix_ = key + " ";
       if (takes_other_key) key = other;
     }
-    if (takes_other_key && is_dns) filters_.emplace_back("~url:(?i)dns:", false);
+    if (takes_other_key && is_dns) filters_.emplace_back("~url:[Dd][Nn][Ss]:", false);
     bounds_.from = key + " " + from_;
     if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
     bounds_.keep_prefix(key + " ");
@@ -247,12 +247,13 @@ std::string CdxQuery::format(const CdxLine& line) const {
   if (output_ == Output::kJson) {
     Json chosen = Json::object();
     for (const std::string& name : fields_) {
-      if (const auto value = line.field(name)) chosen[name] = *value;
+      if (const auto value = line.certain_field(name)) chosen[name] = *value;
     }
     return to_ascii_line(fields_.empty() ? line.fields() : chosen);
   }
+  if (fields_.empty() && !line.is_understood()) return fmt::format("{}\n", line.text());
   std::vector<std::string> values;
-  for (const std::string& name : fields_) values.push_back(line.field(name).value_or("-"));
+  for (const std::string& name : fields_) values.push_back(line.certain_field(name).value_or("-"));
   if (fields_.empty()) {
     for (const auto& [name, value] : line.fields().items()) values.push_back(line.field(name).value_or("-"));
   }
