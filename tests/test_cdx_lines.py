@@ -99,6 +99,17 @@ def test_spaces_shift_no_columns_and_collapse_keeps_odd_lines(ask):
     assert ask("url=example.org&collapse=digest", *lines) == lines
 
 
+def test_a_query_is_refused_only_if_it_needs_a_field_that_is_ambiguous(ask):
+    """The offset is 333 if the line has 11 columns, and 1043 if it has 10."""
+    line = b"org,example)/ 2020 u text/html 200 %s - - 1043 333 my crawl.warc.gz" % (b"K" * 32)
+    for sound in "", "filter=status:200", "output=text", "collapse=filename":
+        assert ask(f"url=example.org&{sound}", line) == [line]
+    fields = json.loads(ask("url=example.org&output=json")[0])
+    assert list(fields) == ["urlkey", "timestamp", "url", "mime", "status", "digest", "rest"]
+    for unsound in "fl=offset", "fl=offset&output=json", "filter=offset:333", "filter=!offset:333":
+        assert "'offset' cannot be told" in ask(f"url=example.org&{unsound}", status=400)
+
+
 def test_a_cdxj_field_goes_by_its_own_name_first(ask):
     line = b'org,example)/ 2020 {"mimetype": "a", "mime": "b", "statuscode": "200"}'
     assert ask("url=example.org&filter==mime:b&filter==mimetype:a&filter==status:200", line) == [line]

@@ -1,5 +1,7 @@
 #include "http/cdx_filter.h"
 
+#include <boost/regex.hpp>
+
 #include "base/error.h"
 #include "http/ascii.h"
 
@@ -10,6 +12,12 @@ namespace {
 bool is_field_name(std::string_view text) {
   return text.find_first_of(R"(\^$|?*+()[]{}"/,= )") == std::string_view::npos && !text.starts_with('.') &&
          text != "http" && text != "https";
+}
+
+// Pieces of keys and URLs, such as `)/a?b[]=c+d`, seldom have any of these.
+bool has_signs_of_expression(const std::string& text) {
+  static const boost::regex signs(R"([\\|^$*]|\{[\d,]|\[(?!\])|\(\?|[.)]\+)");
+  return boost::regex_search(text, signs);
 }
 
 }  // namespace
@@ -34,15 +42,19 @@ CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(t
   is_from_wayback |= pywb_name(field_) != field_;
   contains_ = !equals_ && has_tilde == is_from_wayback;
   if (equals_ || (has_tilde && contains_)) return;
-  pattern_ = Pattern::compile(wanted_, has_tilde ? Pattern::Extent::kStart : Pattern::Extent::kWhole);
-  // URLs seldom have a backslash, so one that is not understood was meant as an expression.
-  if (!pattern_ && (!contains_ || wanted_.find('\\') != std::string::npos))
-    fail(Fault::kUsage, "the filter '{}' has no valid regular expression", text_);
+  try {
+    pattern_.emplace(wanted_, has_tilde ? Dialect::kPython : Dialect::kJava);
+  } catch (const Error& error) {
+    if (contains_ && !has_signs_of_expression(wanted_)) return;
+    fail(Fault::kUsage,
+         "the filter '{}' has no usable regular expression: {}. Simplify it, or escape what is meant as text",
+         text_, error.what());
+  }
 }
 
 bool CdxFilter::passes(const CdxLine& line, MatchTime& time) const {
-  if (field_.empty()) return holds(line.text(), time) != negated_;
-  if (holds(line.field(field_).value_or(""), time) != negated_) return true;
+  if (field_.empty()) return holds(trimmed(line.text(), "\r"), time) != negated_;
+  if (holds(line.certain_field(field_).value_or(""), time) != negated_) return true;
   line.check_can_have(field_);
   return false;
 }
@@ -50,10 +62,11 @@ bool CdxFilter::passes(const CdxLine& line, MatchTime& time) const {
 bool CdxFilter::holds(std::string_view value, MatchTime& time) const {
   if (equals_) return value == wanted_;
   if (contains_ && value.find(wanted_) != std::string_view::npos) return true;
-  const std::optional<bool> matches = pattern_ ? pattern_->matches(value, time) : false;
-  if (!matches)
-    fail(Fault::kUsage, "the filter '{}' takes too long, or too much memory, to match; simplify it", text_);
-  return *matches;
+  try {
+    return pattern_ && pattern_->matches(value, time);
+  } catch (const Error& error) {
+    fail(Fault::kUsage, "the filter '{}' cannot be applied: {}; simplify it", text_, error.what());
+  }
 }
 
 }  // namespace prefixsort

@@ -2,11 +2,12 @@
 
 #define PCRE2_CODE_UNIT_WIDTH 8
 #include <pcre2.h>
+#include <utf8proc.h>
 
-#include <boost/regex.hpp>
+#include <array>
 
+#include "base/error.h"
 #include "base/usage.h"
-#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {
@@ -26,19 +27,29 @@ PCRE2_SPTR start_of(std::string_view text) {
   return reinterpret_cast<PCRE2_SPTR>(text.empty() ? "" : text.begin());
 }
 
-// Java writes [[:alpha:]] as \p{Alpha}.
-std::string with_posix_classes(std::string_view expression) {
-  static const boost::regex token(
-      R"(\\(p)\{(Alpha|Alnum|ASCII|Blank|Cntrl|Digit|Graph|Lower|Print|Punct|Space|Upper|XDigit)\}|\\.|\[:\w+:\]|[][])",
-      boost::regex::icase);
-  bool is_in_set = false;
-  const auto translate = [&](const boost::smatch& found) {
-    if (found.length() == 1) is_in_set = found.str() == "[";
-    if (!found[1].matched) return found.str();
-    const std::string set = std::string(found.str(1) == "P" ? "[:^" : "[:") + lower_case(found.str(2)) + ":]";
-    return is_in_set ? set : "[" + set + "]";
-  };
-  return boost::regex_replace(std::string(expression), token, std::cref(translate));
+std::shared_ptr<void> compile(std::string_view expression, uint32_t options, uint32_t newline) {
+  const auto context = own(pcre2_compile_context_create(nullptr), pcre2_compile_context_free);
+  pcre2_set_newline(context.get(), newline);
+  int error = 0;
+  PCRE2_SIZE offset = 0;
+  pcre2_code* code = pcre2_compile(start_of(expression), expression.size(), options | PCRE2_UTF, &error,
+                                   &offset, context.get());
+  if (code != nullptr) return own(code, pcre2_code_free);
+  std::array<char, 256> reason{};
+  pcre2_get_error_message(error, reinterpret_cast<PCRE2_UCHAR*>(reason.data()), reason.size());
+  fail(Fault::kUsage, "{}", reason.data());
+}
+
+std::string as_utf8(std::string_view text) {
+  std::string valid;
+  while (!text.empty()) {
+    utf8proc_int32_t letter = 0;
+    const auto bytes = utf8proc_iterate(start_of(text), std::ssize(text), &letter);
+    const size_t taken = bytes > 0 ? static_cast<size_t>(bytes) : 1;
+    valid += bytes > 0 ? text.substr(0, taken) : "\uFFFD";
+    text.remove_prefix(taken);
+  }
+  return valid;
 }
 
 int take_step(pcre2_callout_block* /*place*/, void* time) {
@@ -54,27 +65,33 @@ bool MatchTime::is_up() {
   return now_ms - *since_ms_ > kMostMatchMs;
 }
 
-std::optional<Pattern> Pattern::compile(std::string_view expression, Extent extent) {
-  const uint32_t options = PCRE2_AUTO_CALLOUT | PCRE2_NEVER_UTF | PCRE2_DOTALL | PCRE2_ANCHORED |
-                           (extent == Extent::kWhole ? PCRE2_ENDANCHORED : 0);
-  const std::string text = with_posix_classes(expression);
-  int error = 0;
-  PCRE2_SIZE offset = 0;
-  pcre2_code* code = pcre2_compile(start_of(text), text.size(), options, &error, &offset, nullptr);
-  if (code == nullptr) return std::nullopt;
-  Pattern pattern;
-  pattern.code_ = own(code, pcre2_code_free);
-  return pattern;
+Pattern::Pattern(std::string_view expression, Dialect dialect) {
+  constexpr uint32_t kOptions = PCRE2_AUTO_CALLOUT | PCRE2_ANCHORED;
+  const auto [text, unsure] = translate_to_pcre2(expression, dialect);
+  code_ = dialect == Dialect::kPython ? compile(text, kOptions | PCRE2_UCP, PCRE2_NEWLINE_LF)
+                                      : compile(text, kOptions | PCRE2_ENDANCHORED, PCRE2_NEWLINE_ANY);
+  if (!unsure.empty()) unsure_ = compile("[" + unsure + "]", 0, PCRE2_NEWLINE_LF);
 }
 
-std::optional<bool> Pattern::matches(std::string_view text, MatchTime& time) const {
+bool Pattern::matches(std::string_view text, MatchTime& time) const {
   const auto data = own(pcre2_match_data_create(1, nullptr), pcre2_match_data_free);
   const auto context = own(pcre2_match_context_create(nullptr), pcre2_match_context_free);
   pcre2_set_heap_limit(context.get(), kMostHeapKib);
   pcre2_set_callout(context.get(), take_step, &time);
-  const int result = pcre2_match(static_cast<const pcre2_code*>(code_.get()), start_of(text), text.size(), 0,
-                                 0, data.get(), context.get());
-  if (result < 0 && result != PCRE2_ERROR_NOMATCH) return std::nullopt;
+  const auto run = [&](const std::shared_ptr<void>& code) {
+    return pcre2_match(static_cast<const pcre2_code*>(code.get()), start_of(text), text.size(), 0, 0,
+                       data.get(), context.get());
+  };
+  if (unsure_ && run(unsure_) >= 0) {
+    const PCRE2_SIZE* found = pcre2_get_ovector_pointer(data.get());
+    fail(Fault::kUsage, "it is not supported on a line with the character {:?}",
+         text.substr(found[0], found[1] - found[0]));
+  }
+  const int result = run(code_);
+  if (result <= PCRE2_ERROR_UTF8_ERR1 && result >= PCRE2_ERROR_UTF8_ERR21)
+    return matches(as_utf8(text), time);
+  if (result < 0 && result != PCRE2_ERROR_NOMATCH)
+    fail(Fault::kUsage, "it takes too long, or too much memory, to match");
   return result >= 0;
 }
 

@@ -5,6 +5,8 @@
 #include <optional>
 #include <string_view>
 
+#include "http/pattern_syntax.h"
+
 namespace prefixsort {
 
 // The CPU time that some matches may take together.
@@ -18,19 +20,19 @@ class MatchTime {
   std::optional<uint64_t> since_ms_;
 };
 
-// A client's regular expression, on bytes. PCRE2 has the lookarounds and back references that users of
-// Python's and Java's write, and lets its caller bound the time and the memory of any match.
+// A client's regular expression. It answers as its dialect would, or throws kUsage with the reason. PCRE2 has
+// the lookarounds and back references of both, and lets its caller bound the time and the memory of any
+// match.
 class Pattern {
  public:
-  enum class Extent : uint8_t { kStart, kWhole };
-  // Nothing if it is no valid expression.
-  static std::optional<Pattern> compile(std::string_view expression, Extent extent);
+  Pattern(std::string_view expression, Dialect dialect);
 
-  // Nothing if it would take too much time or memory to tell.
-  std::optional<bool> matches(std::string_view text, MatchTime& time) const;
+  // Python's must match the start of the text, and Java's all of it. A byte that is not UTF-8 is U+FFFD.
+  bool matches(std::string_view text, MatchTime& time) const;
 
  private:
   std::shared_ptr<void> code_;
+  std::shared_ptr<void> unsure_;  // finds a character on which `code_` may be wrong; null if there is none
 };
 
 }  // namespace prefixsort
