@@ -5,6 +5,7 @@ It checks a request's region and token, and not its signature.
 
 import hashlib
 import http.server
+import io
 import re
 import threading
 import uuid
@@ -25,6 +26,12 @@ def etag(data):
     return f'"{hashlib.md5(data).hexdigest()}"'
 
 
+def hash_of_parts(data, sizes, digest=lambda data: hashlib.md5(data).digest()):
+    """S3's composite hash."""
+    stream = io.BytesIO(data)
+    return digest(b"".join(digest(stream.read(size)) for size in sizes))
+
+
 class StandIn(http.server.ThreadingHTTPServer):
     request_queue_size = 128
 
@@ -33,7 +40,9 @@ class StandIn(http.server.ThreadingHTTPServer):
         self.endpoint = f"http://127.0.0.1:{self.server_port}"
         self.lock = threading.Lock()
         self.objects = {}  # by "bucket/key"
-        self.uploads = {}  # by id: parts by number
+        self.fields = {}  # likewise: more headers, or another ETag
+        self.part_sizes = {}  # likewise; as on SeaweedFS, a GET tells them and a HEAD does not
+        self.uploads = {}  # by name and id: parts by number
         self.regions = {}  # by bucket, unless it is in us-east-1
         self.token = None  # the only one that has not expired
         self.meddle = lambda request: None
@@ -69,9 +78,17 @@ class StandIn(http.server.ThreadingHTTPServer):
             return error(404, "NoSuchKey")
         data = self.objects.pop(name) if method == "DELETE" else self.objects[name]
         fields = {"ETag": etag(data), "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
-        if "Range" not in headers:
+        fields |= self.fields.get(name, {})
+        sizes = self.part_sizes.get(name, []) if "partNumber" in query else []
+        if sizes:
+            fields["x-amz-mp-parts-count"] = str(len(sizes))
+        if "Range" in headers:
+            first, last = map(int, headers["Range"][6:].split("-"))
+        elif sizes and method == "GET":
+            number = int(query["partNumber"])
+            first, last = sum(sizes[: number - 1]), sum(sizes[:number]) - 1
+        else:
             return 200, fields, data if method in ("GET", "HEAD") else b""
-        first, last = map(int, headers["Range"][6:].split("-"))
         return 206, fields | {"Content-Range": f"bytes {first}-{last}/{len(data)}"}, data[first : last + 1]
 
     def list(self, bucket, prefix, by_folder):
@@ -83,27 +100,40 @@ class StandIn(http.server.ThreadingHTTPServer):
             if by_folder and (end := key.find("/", len(prefix)) + 1):
                 items[key[:end]] = element("CommonPrefixes", Prefix=quote(key[:end]))
             else:
-                fields = {"Size": len(data), "ETag": etag(data), "LastModified": "2027-01-01T00:00:00.000Z"}
+                tag = self.fields.get(name, {}).get("ETag") or etag(data)
+                fields = {"Size": len(data), "ETag": tag, "LastModified": "2027-01-01T00:00:00.000Z"}
                 items[key] = element("Contents", Key=quote(key), **fields)
         return element("ListBucketResult", *items.values(), EncodingType="url")
 
+    def list_uploads(self, bucket, query):
+        after = bucket + query.get("key-marker", ""), query.get("upload-id-marker", "")
+        found = [one for one in sorted(self.uploads) if one[0].startswith(bucket + query["prefix"])]
+        rest = [(name[len(bucket) :], id_) for name, id_ in found if (name, id_) > after]
+        items = [element("Upload", Key=key, UploadId=id_) for key, id_ in rest[:1000]]
+        more = {}
+        if len(rest) > 1000:
+            more = {"IsTruncated": "true", "NextKeyMarker": rest[999][0], "NextUploadIdMarker": rest[999][1]}
+        return element("ListMultipartUploadsResult", *items, **more)
+
     def upload(self, method, name, query, body):
         if "uploads" in query and method == "GET":
-            return 200, {}, element("ListMultipartUploadsResult").encode()
+            return 200, {}, self.list_uploads(name, query).encode()
         if "uploads" in query:
-            self.uploads[upload := uuid.uuid4().hex] = {}
+            self.uploads[name, (upload := uuid.uuid4().hex)] = {}
             return 200, {}, element("InitiateMultipartUploadResult", UploadId=upload).encode()
-        if (parts := self.uploads.get(query["uploadId"])) is None:
+        if (parts := self.uploads.get((name, query["uploadId"]))) is None:
             return error(404, "NoSuchUpload")
         if method == "PUT":
             parts[int(query["partNumber"])] = body
+        if method == "DELETE":
+            del self.uploads[name, query["uploadId"]]
         if method != "POST":
             return 200, {"ETag": etag(body)}, b""
         pieces = [parts[int(number)] for number in re.findall(rb"<PartNumber>(\d+)", body)]
         if any(len(piece) != max(map(len, pieces)) or len(piece) < 5 << 20 for piece in pieces[:-1]):
             return error(400, "InvalidPart")
         self.objects[name] = b"".join(pieces)
-        del self.uploads[query["uploadId"]]
+        del self.uploads[name, query["uploadId"]]
         return 200, {}, element("CompleteMultipartUploadResult", Key=name).encode()
 
 

@@ -2,14 +2,13 @@
 
 import base64
 import gzip
-import hashlib
 import itertools
 import os
 import threading
-import zlib
 
 import pytest
 from cluster_fixture import Cluster, wait_until
+from s3_checksums import CHECKSUMS
 from s3_fixture import BUCKET, Minio, Proxy, node_environment
 from sorted_keys import as_lines, read, submit, urls
 
@@ -139,25 +138,6 @@ def test_a_sound_object_with_uneven_parts_matches_its_etag(s3, pack):
     assert any("partNumber=3" in path for _, path, _ in proxy.requests)
 
 
-def crc(data, polynomial, size):
-    table = list(range(256))
-    for _ in range(8):
-        table = [(entry >> 1) ^ (polynomial if entry & 1 else 0) for entry in table]
-    ones = state = (1 << 8 * size) - 1
-    for byte in data:
-        state = table[(state ^ byte) & 255] ^ (state >> 8)
-    return (state ^ ones).to_bytes(size, "big")
-
-
-CHECKSUMS = {
-    "crc32": lambda data: zlib.crc32(data).to_bytes(4, "big"),
-    "crc32c": lambda data: crc(data, 0x82F63B78, 4),
-    "crc64nvme": lambda data: crc(data, 0x9A6C9329AC4BC9B5, 8),
-    "sha1": lambda data: hashlib.sha1(data).digest(),
-    "sha256": lambda data: hashlib.sha256(data).digest(),
-}
-
-
 def check_lasting_damage_is_refused(s3, key, keys, more_fields):
     """First the object is sound. Then each read of its last key gives the same damage."""
     cluster, _, proxy = s3
@@ -178,7 +158,7 @@ def check_lasting_damage_is_refused(s3, key, keys, more_fields):
 KMS = {"x-amz-server-side-encryption": "aws:kms"}
 
 
-@pytest.mark.parametrize("name", CHECKSUMS)
+@pytest.mark.parametrize("name", ["crc32", "crc32c", "crc64nvme", "sha1", "sha256"])
 def test_a_stored_checksum_stands_in_for_an_etag_that_is_no_md5(s3, name):
     data = as_lines(KEYS[:2000])
     stated = {f"Checksum{name.upper()}": base64.b64encode(CHECKSUMS[name](data)).decode()}

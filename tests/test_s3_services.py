@@ -97,6 +97,24 @@ def test_an_export_has_equal_parts_and_needs_no_conditional_put(s3):
     assert same and "crawl/out/large/_SUCCESS" in server.objects
 
 
+def test_an_export_aborts_more_old_uploads_than_one_page_lists(s3):
+    cluster, server = s3
+    server.uploads = {(f"crawl/out/paged/part-{n // 700}", f"{n:04}"): {} for n in range(2100)}
+    submit(cluster, "paged", keys=[b"a"])
+    cluster.run("export", "paged", "s3://crawl/out/paged")
+    assert len(server.uploads) == 0
+
+
+def test_a_directory_bucket_is_refused_by_name(s3, make_cluster):
+    root = "s3://fast--use1-az4--x-s3"
+    env = node_environment(s3[1].endpoint, AWS_SESSION_TOKEN="first")
+    cluster = make_cluster(nodes=3, env=env, options=["--input-root", root, "--output-root", root])
+    submit(cluster, "t", keys=[b"a"])
+    for words in (["submit", "t", "--shared", f"{root}/*"], ["export", "t", f"{root}/out"]):
+        done = cluster.run(*words, check=False)
+        assert done.returncode == 1 and f"{root} is a directory bucket" in done.stderr.decode()
+
+
 def test_of_two_exports_that_claim_a_target_at_once_exactly_one_appears(s3):
     cluster, server = s3
     both, waiting = threading.Barrier(2, timeout=30), [1, 2]

@@ -74,11 +74,20 @@ void print_summary(const Json& report) {
     tell("  {}{} of {} matched nothing", listed["exact"] ? "" : "at least ",
          format_count(listed["unmatched"]), format_count(listed["keys"], "listed key"));
   }
+  warn_of_unchecked(report["unchecked_objects"]);
   if (const std::vector<std::string> crashed = report["crashed"]; !crashed.empty())
     tell("  {} restarted or went missing, so the bound does not apply", fmt::join(crashed, ", "));
 }
 
 }  // namespace
+
+void warn_of_unchecked(uint64_t objects) {
+  if (objects == 0) return;
+  tell(
+      "warning: {} went unchecked, since the server gave no checksum to compare; `object_unchecked` in the "
+      "nodes' logs names each; upload them with a checksum",
+      format_count(objects, "S3 object"));
+}
 
 pb::JobView follow_job(ClusterClient& client, uint64_t job, bool until_mirrored) {
   ProgressBar bar;

@@ -5,6 +5,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/file_operands.h"
+#include "cli/follow_job.h"
 #include "cli/terminal.h"
 #include "client/job_spec.h"
 
@@ -37,6 +38,7 @@ void load(const std::function<ClusterFile()>& load_cluster, const LoadOptions& o
   upload.commit();
   tell("loaded {}: {}, {}, in {}", options.name, format_count(upload.totals().keys, "line"),
        format_size(upload.totals().bytes), format_duration(steady_ms() - start_ms));
+  warn_of_unchecked(upload.unchecked_objects());
 }
 
 void define_load(CLI::App& program) {

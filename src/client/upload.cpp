@@ -418,6 +418,7 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
   for (const auto& [node, load] : loads) {
     submit_.mutable_upload()->mutable_chunks()->MergeFrom(load.chunks());
     list_files(load.digests());
+    unchecked_objects_ += load.digests().unchecked_objects();
   }
 }
 

@@ -37,6 +37,7 @@ class Upload {
   // Whether `job` is an earlier one with the same request id, whose input is then only compared.
   bool is_repeat() const { return job_ != new_job_; }
   Totals totals() const;
+  uint64_t unchecked_objects() const { return unchecked_objects_; }  // that `store_local` took from S3
 
   // If any of these throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
@@ -74,7 +75,8 @@ class Upload {
   Pin pin_;
   Placement placement_;
   pb::Submit submit_;  // its chunks, and its files
-  Totals streamed_;    // the lines given to `store`
+  uint64_t unchecked_objects_ = 0;
+  Totals streamed_;  // the lines given to `store`
   std::string dataset_;
   int64_t patience_ms_ = 0;
   std::function<void(const std::string&)> waiting_;

@@ -7,7 +7,7 @@
 #include "base/file.h"
 #include "input/file_status.h"
 #include "input/mapped_writes.h"
-#include "s3/client.h"
+#include "s3/object_reader.h"
 
 namespace prefixsort {
 
@@ -36,8 +36,8 @@ class InputFile {
   void stop_by(std::function<void()> check) {
     if (object_) object_->reader.stop_by(std::move(check));
   }
-  // For an object: see ObjectReader::read_checked.
-  bool read_checked(const ObjectReader::Take& take) const { return object_->reader.read_checked(take); }
+  // After `check_unchanged`: whether it is an object that was read whole, and had no checksum to compare.
+  bool is_unchecked() const { return object_ && object_->reader.is_unchecked(); }
   // Then only a second read shows a change.
   bool may_change_unseen() const { return mapped_writes_ == MappedWrites::kUnknown; }
 

@@ -110,8 +110,8 @@ class PieceReader {
     if (last != nullptr) accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
     if (buffer.unfinished().size() > kMaxKeyBytes) refuse_long_key();
     if (got == 0 && digester_)
-      options_.take_digest(
-          {position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_, !is_cut_});
+      options_.take_digest({position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_,
+                            !is_cut_, (!is_cut_ || decoder_) && file_.file().is_unchecked()});
     return got > 0;
   }
 

@@ -52,6 +52,7 @@ struct PieceDigest {
   Hash128 digest = 0;       // this piece's share of the file's: see file_digest.h
   uint64_t text_bytes = 0;  // of this piece's lines
   bool is_whole = true;
+  bool is_unchecked = false;  // see InputFile::is_unchecked; never set for a piece of a plain object
 };
 
 struct LineReaderOptions {

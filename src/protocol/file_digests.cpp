@@ -52,6 +52,7 @@ DigestList::DigestList(const std::string& secret, bool sums) {
 }
 
 void DigestList::add(const PieceDigest& piece) {
+  if (piece.is_unchecked) digests_.set_unchecked_objects(digests_.unchecked_objects() + 1);
   if (sum_ && piece.is_whole) return sum_->add(piece);
   pb::FileDigests::Part& part = *digests_.add_parts();
   part.set_position(piece.position);

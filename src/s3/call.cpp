@@ -151,6 +151,12 @@ struct S3Call::State {
 };
 
 S3Call::S3Call(const S3Request& request) : state_(std::make_unique<State>()) {
+  // They have endpoints and signatures of their own, and do not list keys in order.
+  if (request.url.bucket.ends_with("--x-s3") || request.url.bucket.ends_with("--xa-s3"))
+    fail(Fault::kBadInput,
+         "s3://{} is a directory bucket (S3 Express One Zone), and those are not supported; use a general "
+         "purpose bucket",
+         request.url.bucket);
   const S3Settings settings = current_settings(request.url.bucket);
   state_->region = settings.region;
   const S3Endpoint endpoint = settings.endpoint_of(request.url.bucket);

@@ -7,36 +7,40 @@
 #include <string_view>
 #include <vector>
 
-#include "s3/request.h"
-
 namespace prefixsort {
 
 // The names of S3's checksums, as in its headers x-amz-checksum-NAME.
-constexpr std::array kChecksumNames = {"crc32", "crc32c", "crc64nvme", "sha1", "sha256"};
+constexpr std::array kChecksumNames = {"crc32",  "crc32c", "crc64nvme", "md5",     "sha1",
+                                       "sha256", "sha512", "xxhash64",  "xxhash3", "xxhash128"};
 
-// What a server says of an object's bytes: its ETag, if that is made of MD5s, and the checksum that was
-// stored with it. Either may be *composite*: the hash of the hashes of the parts that it was uploaded in.
+// A hash that a server states for an object, and one way in which it may have been made.
+struct ExpectedHash {
+  std::string name;   // one of kChecksumNames
+  std::string value;  // in Base64, or in hex if it is from an ETag
+  // If there are any, it is *composite*: the hash of the hashes of parts of these sizes.
+  std::vector<uint64_t> part_bytes;
+  bool is_binding = true;  // false for a guess, whose mismatch says nothing
+};
+
+enum class Integrity : uint8_t { kSound, kDamaged, kUnchecked };
+
+// Computes several hashes of an object in one pass.
 class ObjectChecksums {
  public:
-  // `name` is "md5", whose `value` is in hex, or one of kChecksumNames, whose `value` is in Base64. It is
-  // composite if `part_bytes` is not empty.
-  void expect(std::string name, std::string value, std::vector<uint64_t> part_bytes = {});
-  bool empty() const { return expected_.empty(); }
+  explicit ObjectChecksums(const std::vector<ExpectedHash>& hashes = {});
 
   // Takes all of the object, in order.
   void add(std::string_view bytes);
-  // One is enough: damage would spoil all, while a server may make up an ETag.
-  bool any_matches();
+  // One match makes it sound, since damage would spoil all. With none, it is damaged if any was binding.
+  Integrity finish();
 
  private:
   struct Hash {
     std::function<void(std::string_view)> add;
     std::function<std::string()> finish;
   };
-  struct Expected {
-    std::string name;
-    std::string value;
-    std::vector<uint64_t> left_bytes;  // of each part
+  struct Running {
+    ExpectedHash expected;  // its `part_bytes` count down
     Hash part;
     Hash all;
     size_t parts_done = 0;
@@ -47,8 +51,10 @@ class ObjectChecksums {
   static Hash start_hash(const std::string& name);
   template <typename Crc>
   static Hash start_crc();
+  template <typename State>
+  static Hash start_xxhash(auto reset, auto update, auto digest);
 
-  std::vector<Expected> expected_;
+  std::vector<Running> running_;
 };
 
 }  // namespace prefixsort

@@ -22,6 +22,7 @@ pb::InputSummary with_dropped_lines(pb::InputSummary summary, const pb::InputSum
   summary.set_header_bytes(summary.header_bytes() + more.header_bytes());
   summary.set_removed_lines(summary.removed_lines() + more.removed_lines());
   summary.set_removed_bytes(summary.removed_bytes() + more.removed_bytes());
+  summary.set_unchecked_objects(summary.unchecked_objects() + more.unchecked_objects());
   return summary;
 }
 

@@ -32,7 +32,7 @@ constexpr uint64_t kMostKnownSetBytes = 8 << 10;
 inline bool extends_base(const pb::JobRecord& record, const pb::JobInput& input) {
   return record.spec().merge() || input.reuses_files();
 }
-// Adds the header and removed lines of `more`.
+// Adds the header and removed lines of `more`, and its unchecked objects.
 pb::InputSummary with_dropped_lines(pb::InputSummary summary, const pb::InputSummary& more);
 
 // The positions in `sizes` of the files that are worth digesting. Nothing if some file of the base cannot be

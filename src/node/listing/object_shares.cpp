@@ -5,21 +5,16 @@
 namespace prefixsort {
 namespace {
 
-// A compressed object has been read whole already, as its first piece. One with no checksum is read twice,
-// unless its ETag turns out to be its MD5 after all.
-Hash128 true_digest(const InputFile& object, const std::string& secret, Hash128 first_piece) {
+bool is_compressed(const InputFile& object) {
   const std::string head = object.read_at(0, std::min<uint64_t>(object.size(), kHeadBytes));
-  if (detect_compression(head, object.path().string()) != Compression::kNone) return first_piece;
-  FileDigester digester(object, secret);
-  if (!object.read_checked([&](uint64_t offset, std::string_view bytes) { digester.add(offset, bytes); }))
-    return digester.finish();
-  return digester.finish_taken();
+  return detect_compression(head, object.path().string()) != Compression::kNone;
 }
 
 }  // namespace
 
 void note_object_shares(const Listing& files, const pb::SortSplits& command, const pb::FileDigests& read,
                         const Task& task, pb::SourceMetadata& metadata) {
+  uint64_t unchecked = read.unchecked_objects();
   JoinedDigests digests;
   digests.add(read);
   const Shares split(command);
@@ -34,12 +29,21 @@ void note_object_shares(const Listing& files, const pb::SortSplits& command, con
     const Hash128 digest = to_hash(digests.files().at(file.position).digest());
     share.set_digest(static_cast<uint64_t>(digest));
     if (piece->begin > 0) continue;
-    InputFile object = files.open(*piece).file;
-    object.stop_by([&] { task.check(); });
-    share.mutable_whole()->set_name(shortened(file.path));
-    share.mutable_whole()->set_bytes(file.bytes);
-    share.mutable_whole()->set_digest(static_cast<uint64_t>(true_digest(object, command.secret(), digest)));
+    const auto open = [&] {
+      InputFile object = files.open(*piece).file;
+      object.stop_by([&] { task.check(); });
+      return object;
+    };
+    pb::ObjectShare::Whole& whole = *share.mutable_whole();
+    whole.set_name(shortened(file.path));
+    whole.set_bytes(file.bytes);
+    whole.set_digest(share.digest());
+    if (is_compressed(open())) continue;  // then its first piece was all of it
+    const InputFile object = open();
+    whole.set_digest(static_cast<uint64_t>(FileDigester(object, command.secret()).finish()));
+    if (object.is_unchecked()) ++unchecked;
   }
+  metadata.mutable_input()->set_unchecked_objects(unchecked);
 }
 
 }  // namespace prefixsort

@@ -11,7 +11,7 @@ from cases.rig.local import LocalCluster
 from cases.rig.s3 import start_s3
 
 
-def show(control, in_parts=False, encryption=None):
+def show(control, in_parts=False, encryption=None, may_go_unchecked=False):
     minio, _ = start_s3()
     minio.put("in/keys", text := url_text("a", 200_000))
     if in_parts:
@@ -34,4 +34,7 @@ def show(control, in_parts=False, encryption=None):
         assert not control, said[-200:]
         return False, f"refused: {said[-200:]}"
     got = c.must("cat", "t")
+    if may_go_unchecked:
+        served = text if control else text.replace(line, line.replace(b"example", b"dxample"))
+        return got != sorted_text(served) or "1 S3 object went unchecked" not in said, said[-200:]
     return got != sorted_text(text), f"exit 0, with {got.count(b'dxample')} keys that are not in the input"

@@ -1,5 +1,6 @@
 """MinIO runs with --no-compat, and an object is uploaded in parts with neither a checksum nor Content-MD5.
-Nothing is damaged, so a job on it must commit. In the control, the parts have Content-MD5."""
+Its ETag is made up, which no answer tells from damage. So a job must commit the right table, or fail and name
+the object, this cause and the cure. In the control, the parts have Content-MD5, and it must commit."""
 
 import os
 from pathlib import Path
@@ -32,4 +33,5 @@ def show(control):
     status, _, said = c.attempt("submit", "t", "--shared", f"s3://{BUCKET}/keys")
     if status == 0:
         c.require_table("t", sorted_text(text))
-    return status != 0, f"submit exits {status}: {said[-220:]}"
+    is_clear = all(words in said for words in (f"s3://{BUCKET}/keys", "--no-compat", "Content-MD5"))
+    return status != 0 and (control or not is_clear), f"submit exits {status}: {said[-220:]}"
