@@ -3,13 +3,16 @@
 PREFIXSORT_BINARY=prefixsort-0.2.0 /usr/bin/python3 tests/stored_by_release.py
 """
 
+import glob
 import json
 import random
+import shutil
 import signal
 import subprocess
 import tarfile
 import tempfile
 import time
+import zlib
 from pathlib import Path
 
 from cluster_fixture import PIN_SECONDS, Cluster, freeze_when, run, wait_until
@@ -193,15 +196,129 @@ def fill_open_nights(cluster):
         upload.communicate()
 
 
+def captures(host, count):
+    """CDX lines whose URLs repeat their SURTs, so that a tight file folds them."""
+    line = b"%s 20260101000000 https://%s.org%s text/html 200 - - - 1 1 file.warc.gz"
+    return [line % (key, host, key.partition(b")")[2]) for key in pages(host, count)]
+
+
+# From 0.7.0 on: what makes more of its keys, its first keys, and the versions of its two key files.
+TIGHT_TABLES = {
+    "urls": (pages, OLD[:1500], {1, 2}),
+    "captures": (captures, captures(b"host3", 1500), {2, 3}),
+}
+
+
+def key_file_versions(cluster, job):
+    """Of the job's segments. Those without keys do not count."""
+    contents = [path.read_bytes() for path in cluster.folder.glob(f"*/data/{job}/segment-*")]
+    return {content[-8] for content in contents if any(content[-56:-48])}
+
+
+def job_of(cluster, version):
+    return cluster.json("ls", version, "--json")["job"]
+
+
+def changes(table, version):
+    """What that version adds and removes: single keys, a span, and some of the version before."""
+    make, keys, _ = TIGHT_TABLES[table]
+    span = sorted(keys)[100 * version :][:30]
+    return make(b"night%d" % version, 20), keys[version::200] + span + make(b"night%d" % (version - 1), 3)
+
+
+def keys_at(table, version):
+    if version == 2:
+        return sorted(TIGHT_TABLES[table][1])
+    added, removed = changes(table, version)
+    return sorted(set(keys_at(table, version - 1) + added) - set(removed))
+
+
+def merge_changes(cluster, table, version):
+    added, removed = changes(table, version)
+    (cluster.inputs / "list").write_bytes(as_lines(removed))
+    cluster.run("merge", table, "--remove", cluster.inputs / "list", "--keep", 4, stdin=as_lines(added))
+
+
+def fill_layers(cluster):
+    """Version 2 of each table is whole, plain and tight. Versions 3 to 5 are a stack of deltas."""
+    first_jobs = []
+    for table, (make, keys, _) in TIGHT_TABLES.items():
+        (cluster.inputs / table).write_bytes(as_lines(keys + make(b"bulk", 600_000)))
+        cluster.run("submit", table, "--shared", cluster.inputs / table, "--keep", 1)
+        first_jobs.append(job_of(cluster, table))
+        cluster.run("job", "wait", first_jobs[-1], "--mirrored")
+        cluster.run("merge", table, "--remove-prefix", "org,bulk)")
+    for job in first_jobs:
+        pattern = f"{cluster.folder}/*/data/{job}/*"
+        wait_until(lambda: not glob.glob(pattern), "version 1 to be flattened away", 4 * PIN_SECONDS)
+    for table, (_, _, versions) in TIGHT_TABLES.items():
+        assert key_file_versions(cluster, job_of(cluster, table)) == versions, table
+        for version in (3, 4, 5):
+            merge_changes(cluster, table, version)
+
+
+def submit_local(cluster, table, keys):
+    """A key is on the same node every night. Returns the report."""
+    for at, node in enumerate(NODES):
+        share = [key for key in keys if zlib.crc32(key) % len(NODES) == at]
+        (cluster.inputs / node).write_bytes(as_lines(share))
+    cluster.run("submit", table, "--local", cluster.inputs / "{node}", "--mirror", "before-commit")
+    return cluster.json("job", "report", job_of(cluster, table))
+
+
+# They differ late, so that the byte bound lets so small a table be sifted.
+SIFTED = [
+    [b"org,host%d)/%s%d" % (at % 7, b"filler/" * 40, at) for at in range(first, first + 4000)]
+    for first in (0, 20, 40)
+]
+
+
+def fill_hashes(cluster):
+    def hashes():
+        return {path.read_bytes() for path in cluster.folder.glob("*/hashes/*") if path.name != "draft"}
+
+    for keys in SIFTED[:2]:
+        before = hashes()
+        report = submit_local(cluster, "sifted", keys)
+        assert not report["hashes_unused"], report["hashes_unused"]
+        wait_until(lambda: len(hashes() - before) == len(NODES), "kept hashes")
+
+
+MERGES = [[b"org,%s)/%d" % (host, at) for host in (b"hidden", b"lifted", b"shown")] for at in range(3)]
+LONG_TAKEDOWN = [b"org,listed)/" + random.Random(at).randbytes(900).hex().encode() for at in range(150)]
+
+
+def fill_merges(cluster):
+    """A table that is kept by merges, of which the second ran under two takedowns. One is lifted since."""
+    cluster.run("submit", "merged", "--keep", 9, stdin=as_lines(MERGES[0] + LONG_TAKEDOWN[::99]))
+    for host in ("hidden", "lifted"):
+        cluster.run("takedown", "add", "merged", "--prefix", f"org,{host})", "--reason", f"to be {host}")
+    cluster.run("merge", "merged", stdin=as_lines(MERGES[1]))
+    cluster.run("takedown", "lift", "merged", 2)
+    cluster.run("merge", "merged", stdin=as_lines(MERGES[2]))
+    cluster.run("takedown", "add", "merged", "--keys", "-", stdin=as_lines(LONG_TAKEDOWN))
+    assert any(b"piece/" in path.read_bytes() for path in cluster.folder.glob("*/catalog/records"))
+
+
+def fill_secrets(cluster):
+    """One rotation is finished, and the next is open. Returns what else to keep of the cluster's folder."""
+    (tokens := cluster.folder / "tokens").mkdir()
+    shutil.copy(cluster.folder / "secrets" / "token", tokens / "ended")
+    cluster.run("cluster", "rotate")
+    cluster.run("cluster", "rotate", "--finish")
+    shutil.copy(cluster.folder / "secrets" / "token", tokens / "old")
+    cluster.run("cluster", "rotate")
+    return ["secrets", "tokens"]
+
+
 def write_archive(name, *fillers):
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(folder) as cluster:
-            for filler in fillers:
-                filler(cluster)
+            extras = [member for filler in fillers for member in filler(cluster) or []]
         cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"input_roots": ["/data"]}))
         # etcd's folders are large and name their ports. The keepers have the same records.
         with tarfile.open(ARCHIVES / f"{name}.tar.xz", "w:xz") as archive:
-            for member in [*NODES, cluster.file.name]:
+            for member in [*NODES, cluster.file.name, *extras]:
                 archive.add(cluster.folder / member, member)
 
 
@@ -210,6 +327,7 @@ def main():
     write_archive(version, fill_nights, fill_takedowns, fill_shortened, fill)
     write_archive(f"{version}-fields", fill_fields)
     write_archive(f"{version}-open", fill_open_nights)
+    write_archive(f"{version}-layers", fill_merges, fill_hashes, fill_layers, fill_secrets)
 
 
 if __name__ == "__main__":

@@ -7,26 +7,40 @@ import tarfile
 
 import pytest
 from cluster_fixture import wait_until
+from http_client import Api
 from sorted_keys import as_lines, read, table_names
 from stored_by_release import (
     ARCHIVES,
     CDX_KEYS,
     CDX_TABLES,
     KEYS,
+    LONG_TAKEDOWN,
     MERGED,
+    MERGES,
     NIGHTS,
+    NODES,
     OLD,
     SHORTENED,
+    SIFTED,
     TABLES,
+    TIGHT_TABLES,
+    job_of,
+    key_file_versions,
+    keys_at,
     keys_of,
+    merge_changes,
     submit_files,
+    submit_local,
     tight_with_fields,
     write_shortened,
 )
 
-WITH_TAKEDOWNS = ["0.6.0"]
+WITH_LAYERS = ["0.7.0"]
+WITH_TAKEDOWNS = ["0.6.0", *WITH_LAYERS]
 WITH_NIGHTS = ["0.4.0", "0.5.0", *WITH_TAKEDOWNS]
 RELEASES = {"0.1.0": TABLES} | dict.fromkeys(["0.2.0", "0.3.0", *WITH_NIGHTS], TABLES | CDX_TABLES)
+# They read input files by today's rules, so what they remember of those is used.
+READ_ALIKE = ["0.7.0"]
 
 
 def restore(cluster, archive, lost):
@@ -89,10 +103,13 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     for version in NIGHTS:
         cluster.run("verify", f"nightly@{version}")
 
-    # That release may have misread its files, so their keys are compared once.
+    # An older release may have misread its files, so their keys are compared once.
     report = submit_files(cluster, NIGHTS[5])
     assert (report["base_version"], report["changed"]) == (5, {"added": 0, "removed": 0})
-    assert report["files_reused"] == 0 and "earlier release" in report["files_unused"]
+    if release in READ_ALIKE:
+        assert report["files_reused"] == 3
+    else:
+        assert report["files_reused"] == 0 and "earlier release" in report["files_unused"]
     added = NIGHTS[5] | {"e": [b"org,host3)/added"]}
     report = submit_files(cluster, added)
     assert (report["version"], report["base_version"], report["files_reused"]) == (7, 6, 3)
@@ -108,12 +125,14 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     for name, keys in NIGHTS[3].items():
         (cluster.inputs / name).write_bytes(as_lines(keys))
     cluster.run("load", "grown", *(cluster.inputs / name for name in NIGHTS[3]))
-    assert set(glob.glob(f"{cluster.folder}/*/data/*/chunk-*")) - chunks, "its files were not read again"
+    new_chunks = set(glob.glob(f"{cluster.folder}/*/data/*/chunk-*")) - chunks
+    assert bool(new_chunks) != (release in READ_ALIKE)
     assert not glob.glob(f"{cluster.folder}/*/data/*/damaged-*")  # pathlib's fails if a folder goes meanwhile
 
 
-def test_tight_files_with_fields_open_whole(cluster):
-    restore(cluster, ARCHIVES / "0.6.0-fields.tar.xz", None)
+@pytest.mark.parametrize("release", WITH_TAKEDOWNS)
+def test_tight_files_with_fields_open_whole(cluster, release):
+    restore(cluster, ARCHIVES / f"{release}-fields.tar.xz", None)
     cluster.run("verify", "nightly")
     cluster.down()
     assert (tight := tight_with_fields(cluster))
@@ -137,20 +156,27 @@ def test_takedowns_stay_in_force_or_lifted(cluster, release):
     assert read(cluster, "taken-down") == shown
 
 
-def test_a_table_that_lacks_the_keys_of_a_lifted_takedown_heals(cluster):
-    restore(cluster, ARCHIVES / "0.6.0.tar.xz", None)
+@pytest.mark.parametrize("release", WITH_TAKEDOWNS)
+def test_a_table_that_lacks_the_keys_of_a_lifted_takedown_heals(cluster, release):
+    restore(cluster, ARCHIVES / f"{release}.tar.xz", None)
     assert read(cluster, "shortened") != keys_of(SHORTENED)
     cluster.run("submit", "shortened", "--shared", write_shortened(cluster) / "*")
     assert read(cluster, "shortened") == keys_of(SHORTENED)
 
 
-def test_appended_nights_that_were_open_are_counted_right_and_not_built_upon(cluster):
-    restore(cluster, ARCHIVES / "0.6.0-open.tar.xz", None)
+def resume_open_nights(cluster, release):
+    """Ends the uploads ahead of them, and returns each table's job."""
+    restore(cluster, ARCHIVES / f"{release}-open.tar.xz", None)
     jobs = cluster.json("job", "list", "--json")["jobs"]
     queued = {job["table"]: job["job"] for job in jobs if job["state"] == "queued"}
     for job in jobs:
         if job["state"] == "loading":
             cluster.run("job", "cancel", job["job"])
+    return queued
+
+
+def test_appended_nights_that_were_open_are_counted_right_and_not_built_upon(cluster):
+    queued = resume_open_nights(cluster, "0.6.0")
     assert b"lifted takedown" in cluster.run("job", "wait", queued["open-lifted"], check=False).stderr
     cluster.run("job", "wait", queued["open"])
     report = cluster.json("job", "report", queued["open"])
@@ -160,3 +186,95 @@ def test_appended_nights_that_were_open_are_counted_right_and_not_built_upon(clu
     cluster.run("submit", "open", "--remove", "-", folder / "a", folder / "b", stdin=b"org,old)/\n")
     report = cluster.json("job", "report", cluster.json("ls", "open", "--json")["job"])
     assert report["files_reused"] == 0
+
+
+@pytest.mark.parametrize("release", WITH_LAYERS)
+def test_appended_nights_that_were_open_commit(cluster, release):
+    queued = resume_open_nights(cluster, release)
+    for table in ["open", "open-lifted"]:
+        cluster.run("job", "wait", queued[table])
+        assert read(cluster, table) == [b"org,disputed)/", b"org,uploaded)/"]
+        report = cluster.json("job", "report", queued[table])
+        assert (report["input_keys"], report["dropped"]["removed"]) == (3, 1)
+
+
+def bear_a_rewritten_night(cluster, table, keys):
+    rewritten = sorted(keys[:-7] + [b"org,host3)/rewritten"])
+    submit_local(cluster, table, rewritten)
+    assert read(cluster, table) == rewritten
+    cluster.run("verify", table)
+
+
+@pytest.mark.parametrize("release", WITH_LAYERS)
+def test_spread_and_mirrored_tables_bear_the_next_nights(cluster, release):
+    restore(cluster, ARCHIVES / f"{release}.tar.xz", None)
+    for table, (options, keys) in RELEASES[release].items():
+        files = cluster.folder.glob(f"*/data/{job_of(cluster, table)}/*")
+        kinds = {"segment", "run", "source", "spare"} if "never" in options else {"segment"}
+        assert {path.name.split("-")[0] for path in files} == kinds
+        cluster.run("merge", table, "--remove-prefix", "org,host2", stdin=b"org,host3)/merged\n")
+        merged = sorted([key for key in keys if not key.startswith(b"org,host2")] + [b"org,host3)/merged"])
+        assert read(cluster, table) == merged
+        bear_a_rewritten_night(cluster, table, merged)
+
+
+@pytest.mark.parametrize("lost", [None, *NODES])
+@pytest.mark.parametrize("release", WITH_LAYERS)
+def test_layers_on_plain_and_tight_files_open_whole_and_bear_the_next_nights(cluster, release, lost):
+    restore(cluster, ARCHIVES / f"{release}-layers.tar.xz", lost)
+    for table, (_, _, versions) in TIGHT_TABLES.items():
+        assert lost or key_file_versions(cluster, job_of(cluster, f"{table}@2")) == versions
+        for version in (2, 3, 4, 5):
+            keys = keys_at(table, version)
+            assert read(cluster, f"{table}@{version}") == keys
+            assert read(cluster, f"{table}@{version}", "--from", keys[1000].decode()) == keys[1000:]
+    wait_until(lambda: not any(t["at_risk"] for t in cluster.json("ls", "--json")["tables"]), "the repair")
+    for table in TIGHT_TABLES:
+        cluster.run("verify", table)
+        merge_changes(cluster, table, 6)
+        assert read(cluster, table) == keys_at(table, 6)
+        bear_a_rewritten_night(cluster, table, keys_at(table, 6))
+    assert not glob.glob(f"{cluster.folder}/*/data/*/damaged-*")
+
+
+@pytest.mark.parametrize("release", WITH_LAYERS)
+def test_kept_hashes_sift_the_next_night(cluster, release):
+    restore(cluster, ARCHIVES / f"{release}-layers.tar.xz", None)
+    assert read(cluster, "sifted@1") == sorted(SIFTED[0])
+    assert read(cluster, "sifted") == sorted(SIFTED[1])
+    report = submit_local(cluster, "sifted", SIFTED[2])
+    assert read(cluster, "sifted") == sorted(SIFTED[2])
+    assert (report["changed"], report["hashes_unused"]) == ({"added": 20, "removed": 20}, "")
+
+
+@pytest.mark.parametrize("release", WITH_LAYERS)
+def test_a_table_that_is_kept_by_merges_keeps_its_takedowns(cluster, release):
+    def under(prefix, keys):
+        return sorted(key for key in keys if key.startswith(prefix))
+
+    restore(cluster, ARCHIVES / f"{release}-layers.tar.xz", None)
+    assert b"to be hidden" in cluster.run("takedown", "list", "merged").stdout
+    # That release's merges dropped the keys that were hidden at the time.
+    shown = under(b"org,lifted", MERGES[2]) + under(b"org,shown", sum(MERGES, []))
+    assert read(cluster, "merged") == shown
+    assert read(cluster, "merged@1") == under((b"org,lifted", b"org,shown"), MERGES[0])
+    cluster.run("takedown", "lift", "merged", 3)
+    cluster.run("merge", "merged", stdin=b"org,hidden)/new\norg,shown)/new\n")
+    assert read(cluster, "merged") == sorted([*shown, *LONG_TAKEDOWN[::99], b"org,shown)/new"])
+    cluster.run("takedown", "lift", "merged", 1)
+    assert read(cluster, "merged@1") == sorted(MERGES[0] + LONG_TAKEDOWN[::99])
+    cluster.run("verify", "merged")
+
+
+@pytest.mark.parametrize("release", WITH_LAYERS)
+def test_an_ended_token_stays_ended_and_an_open_rotation_can_be_finished(cluster, release):
+    def expect(statuses):
+        for name, status in zip(["tokens/ended", "tokens/old", "secrets/token"], statuses):
+            headers = {"Authorization": f"Bearer {(cluster.folder / name).read_text().strip()}"}
+            for node in range(len(NODES)):
+                Api(cluster, node).get("/v1/tables", headers=headers, status=status)
+
+    restore(cluster, ARCHIVES / f"{release}-layers.tar.xz", None)
+    expect([401, 200, 200])
+    cluster.run("cluster", "rotate", "--finish")
+    expect([401, 401, 200])
