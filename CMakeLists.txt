@@ -39,8 +39,10 @@ add_link_options(-fuse-ld=lld)
 # Starting is mostly page faults, so drop what is unused and keep the static initialisers together.
 add_link_options(LINKER:--gc-sections,-z,keep-text-section-prefix)
 find_program(CCACHE ccache)
-if(CCACHE)
+if(CCACHE AND NOT DEFINED ENV{CCACHE_DISABLE})
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+  # A precompiled header holds its own path, so no other checkout could use what is compiled with it.
+  set(CMAKE_DISABLE_PRECOMPILE_HEADERS ON)
 endif()
 
 # The binary is copied to hosts without packages, so all but libc is linked statically.
@@ -84,9 +86,13 @@ add_library(core STATIC ${sources} ${schema_sources})
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(src/base/checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 endif()
+target_precompile_headers(core PRIVATE src/precompiled.h)
+# These choose their own instruction sets, or define what it declares.
+set_source_files_properties(src/base/checksum_avx2.cpp src/strings/sort_words.cpp ${schema_sources}
+  PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
 target_include_directories(core PUBLIC src)
 target_include_directories(core SYSTEM PUBLIC ${generated})
-target_compile_definitions(core PUBLIC FMT_HEADER_ONLY PREFIXSORT_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(core PUBLIC PREFIXSORT_VERSION="${PROJECT_VERSION}")
 target_link_libraries(core PUBLIC ${libraries} Threads::Threads ${CMAKE_DL_LIBS})
 # OpenSSL is static too, except in a program with the property SYSTEM_OPENSSL, and under sanitizers, which
 # can tell its code from ours only in a shared library.
@@ -97,8 +103,13 @@ endif()
 target_link_libraries(core INTERFACE
   $<IF:${system_openssl},ssl,${ssl_archive}> $<IF:${system_openssl},crypto,${crypto_archive}>)
 
+function(use_core target)
+  target_link_libraries(${target} PUBLIC core ${ARGN})
+  target_precompile_headers(${target} REUSE_FROM core)
+endfunction()
+
 add_library(commands OBJECT ${commands})
-target_link_libraries(commands PUBLIC core)
+use_core(commands)
 add_executable(prefixsort)
 target_link_libraries(prefixsort PRIVATE commands)
 
@@ -112,7 +123,7 @@ foreach(folder ${folders})
   file(GLOB_RECURSE folder_tests CONFIGURE_DEPENDS src/${folder}/*_test.cpp)
   if(folder_tests)
     add_executable(${folder}_test ${folder_tests})
-    target_link_libraries(${folder}_test PRIVATE core gtest_main gtest)
+    use_core(${folder}_test gtest_main gtest)
     add_dependencies(unit_tests ${folder}_test)
     if(SANITIZE)  # several times slower, so the tests of a folder run side by side
       gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
@@ -127,7 +138,7 @@ file(GLOB programs CONFIGURE_DEPENDS bench/*.cpp tests/tools/*.cpp)
 foreach(program ${programs})
   get_filename_component(name ${program} NAME_WE)
   add_executable(${name} ${program})
-  target_link_libraries(${name} PRIVATE core)
+  use_core(${name})
 endforeach()
 target_include_directories(local_sort_bench SYSTEM PRIVATE bench/no_openmp)
 

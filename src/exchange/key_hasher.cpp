@@ -1,6 +1,7 @@
 #include "exchange/key_hasher.h"
 
 #include <openssl/evp.h>
+#include <algorithm>
 #include <cstring>
 #include <utility>
 

@@ -1,6 +1,7 @@
 #include <libdeflate.h>
 #include <zstd.h>
 
+#include <algorithm>
 #include <span>
 #include <thread>
 
