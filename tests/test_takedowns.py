@@ -1,6 +1,7 @@
 """Takedowns: keys that no read gives, which a later submit leaves out and a merge keeps."""
 
 import gzip
+import json
 import shutil
 import subprocess
 
@@ -155,6 +156,19 @@ def test_no_route_tells_the_read_only_token_what_was_taken_down(nodes, name, tmp
         assert response.status == (403 if target.endswith("/takedowns") else 200), target
         assert b"sealed" not in bytes(response.headers) + response.read(), target
     assert api.open("HEAD", f"/v1/tables/{name}/takedowns").status == 403
+
+
+def test_the_number_of_pages_does_not_betray_a_hidden_key(nodes, name):
+    def ask(query):
+        return Api(nodes).open("GET", f"/v1/tables/{name}/cdx?pageSize=1&url={query}").read()
+
+    keys = [b"org,a)/%05d 20200101000000 http://x/ text/html 200 D - - 1 2 f" % at for at in range(30_000)]
+    assert submit(nodes, name, "--mirror=before-commit", keys=keys)["ranges"] > 3
+    take_down(nodes, name, "--prefix=org,a)/0", "--keys=-", listed=keys[-1:])
+    for hidden in "a.org/0*", "a.org/007*", "a.org/29999":
+        assert ask(f"{hidden}&showNumPages=true") == ask("a.org/absent&showNumPages=true")
+    assert json.loads(ask("a.org/*&showNumPages=true"))["pages"] == 7
+    assert b"".join(ask(f"a.org/*&page={page}") for page in range(7)) == as_lines(keys[10_000:-1])
 
 
 def test_the_nodes_own_protocol_refuses_the_read_only_token(nodes, name, tmp_path):

@@ -1,6 +1,7 @@
 #include "http/cdx_pages.h"
 
 #include "client/copy_call.h"
+#include "client/table_cursor.h"
 #include "format/key_block.h"
 
 namespace prefixsort {
@@ -26,13 +27,25 @@ uint64_t keys_below(OpenTable& table, size_t range, const std::string& key) {
   return below;
 }
 
+// Drops the spans in which all keys are taken down, and returns where to start in the first of the others.
+std::string skip_hidden(OpenTable& table, const KeyBounds& bounds, std::vector<OrdinalSpan>& spans) {
+  if (table.taken_down().empty()) return bounds.from;
+  for (; !spans.empty(); spans.erase(spans.begin())) {
+    TableCursor shown(table, {.slices = {spans.front()}, .bounds = bounds});
+    if (shown.next()) return std::string(shown.entry().key);
+  }
+  return {};
+}
+
 }  // namespace
 
 CdxPages::CdxPages(OpenTable& table, const KeyBounds& bounds, uint64_t page_blocks)
     : page_lines_(page_blocks * kBlockLines) {
   if (bounds.is_empty() || table.ranges() == 0) return;
   spans_ = table.everything();
-  spans_.front().begin = keys_below(table, 0, bounds.from);
+  const std::string from = skip_hidden(table, bounds, spans_);
+  if (spans_.empty()) return;
+  spans_.front().begin = keys_below(table, spans_.front().range, from);
   if (bounds.to) spans_.back().end = keys_below(table, spans_.back().range, *bounds.to);
   for (const OrdinalSpan& span : spans_) lines_ += span.end - span.begin;
 }

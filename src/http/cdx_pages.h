@@ -5,6 +5,8 @@
 namespace prefixsort {
 
 // The lines within some bounds, cut into pages by their ordinals. Finding a page reads none before it.
+// They start at the first line that is not taken down. Otherwise a client could spell out a hidden key, by
+// asking which of ever longer prefixes still have a page.
 class CdxPages {
  public:
   static constexpr uint64_t kBlockLines = 3000;  // as in ZipNum, which clients assume
