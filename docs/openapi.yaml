@@ -245,7 +245,7 @@ paths:
   /v1/tables/{table}/takedowns:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
-      summary: The table's takedowns, oldest first, and lifted ones too
+      summary: The table's takedowns, oldest first, and lifted ones too. The read-only token gets a 403
       responses:
         "200":
           description: The takedowns
@@ -257,7 +257,7 @@ paths:
                 properties: {takedowns: {type: array, items: {$ref: "#/components/schemas/Takedown"}}}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Hide keys from every new read of any version, and leave them out of every later job
+      summary: Hide keys from every new read of any version. A later submit leaves them out, and a merge keeps them stored
       requestBody:
         required: true
         content:
@@ -280,7 +280,7 @@ paths:
       - {$ref: "#/components/parameters/table"}
       - {name: takedown, in: path, required: true, schema: {type: string, pattern: "^[0-9]+$"}}
     post:
-      summary: End a takedown. Keys that a job has dropped do not come back
+      summary: End a takedown. Keys that are still stored show again
       responses:
         "200":
           description: The takedown, afterwards
@@ -330,7 +330,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The file `token` in the cluster's secrets folder. For GET, `read-only-token` will do
+      description: The file `token` in the cluster's secrets folder. For any GET but that of takedowns, `read-only-token` will do
   parameters:
     job: {name: job, in: path, required: true, schema: {$ref: "#/components/schemas/JobId"}}
     table:

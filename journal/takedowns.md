@@ -28,3 +28,4 @@ because the leader and any reader hold them. Chunks on the nodes would have no l
 
 A job's takedowns are fixed at submission, in the record that is written then anyway, so all nodes and all leaders leave out the same keys.
 Files are reused if the base left out nothing that tonight's job must keep: a new takedown is applied to the base, and a lifted one ends the reuse for one night.
+Since then, a `merge` [applies none](hiding-is-not-deleting.md).

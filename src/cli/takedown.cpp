@@ -54,14 +54,13 @@ void list(ClusterClient& client, const TakedownOptions& options) {
 
 void lift(ClusterClient& client, const TakedownOptions& options) {
   lift_takedown(client, options.table, options.id);
-  tell("takedown {} of {} is lifted; keys that a job has dropped return only with new input", options.id,
+  tell("takedown {} of {} is lifted; keys that a submit left out return with the next one", options.id,
        options.table);
 }
 
 void define_takedown(CLI::App& program) {
   auto options = std::make_shared<TakedownOptions>();
-  CLI::App& takedown =
-      *program.add_subcommand("takedown", "Hide keys from all readers and later jobs of a table");
+  CLI::App& takedown = *program.add_subcommand("takedown", "Hide keys from all readers of a table");
   takedown.require_subcommand(1);
   const auto define = [&](const char* name, auto action, const char* description) -> CLI::App& {
     CLI::App& command = *takedown.add_subcommand(name, description);
