@@ -286,6 +286,37 @@ paths:
           description: The takedown, afterwards
           content: {application/json: {schema: {$ref: "#/components/schemas/Takedown"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/output-roots:
+    get:
+      summary: The output roots that have an identity
+      responses:
+        "200":
+          description: The roots
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [output_roots]
+                properties: {output_roots: {type: array, items: {$ref: "#/components/schemas/OutputRoot"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Give an output root a new identity. Only nodes that see it will export there
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [root]
+              additionalProperties: false
+              properties:
+                root: {type: string, description: "An absolute path or an s3:// prefix"}
+                node: {type: string, description: A node that sees the right one. Without it all machines must agree}
+      responses:
+        "200":
+          description: The root, which is durably recorded
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutputRoot"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
       summary: The nodes, as of their last heartbeats
@@ -381,6 +412,14 @@ components:
         forgotten_prefixes: {type: integer, description: How many more it had; a lifted one keeps only its first 2 KiB}
         keys: {type: integer, description: How many whole keys it names}
         reason: {type: string}
+    OutputRoot:
+      type: object
+      required: [root, identity, recorded_unix_ms]
+      properties:
+        root: {type: string}
+        identity: {type: string, description: The name of an empty file in the root}
+        recorded_unix_ms: {type: integer}
+        nodes: {type: array, items: {type: string}, description: Those that see it; only in the answer to a POST}
     Versions:
       type: object
       required: [current, keep, versions]

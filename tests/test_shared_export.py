@@ -174,6 +174,23 @@ def test_of_two_exports_to_one_target_exactly_one_appears(site, kind):
     site.check(kind, "raced", "--format", winner, drafts_may_stay=True)
 
 
+def test_an_export_that_is_overtaken_does_not_blame_the_output_root(site):
+    overtaken, first = threading.Event(), []
+
+    def overtake(request):
+        if request.command == "HEAD" and "drafts/.prefixsort-id-" in request.path:
+            first.append(request)
+            if request is first[0]:
+                site.cluster.run("export", "keys", f"{ROOT}/overtaken")
+                overtaken.set()
+            elif request.path == first[0].path:
+                overtaken.wait(60)
+
+    site.proxy.meddle = overtake
+    assert "another command" in failure(site, "keys", f"{ROOT}/overtaken", "--format", "zstd")
+    site.check("s3", "overtaken")
+
+
 def test_long_lines_keep_a_small_node_within_its_memory(make_cluster, tmp_path):
     cluster = make_cluster(nodes=3, memory="64M", options=["--output-root", tmp_path / "out"])
     keys = b"".join(b"%04d 2027 %s\n" % (number, os.urandom(20_000).hex().encode()) for number in range(2000))

@@ -1,11 +1,11 @@
 # With the real folder full, an export lands on an old mount
 
-Found by a tester, a model, that tried [the fix for old mounts](export-lands-on-old-mount.md). **It is open.** It takes two faults.
+Found by a tester, a model, that tried [the fix for old mounts](export-lands-on-old-mount.md). It takes two faults.
 
-**How it shows.** Two machines of five have an old mount at the target's path. The real server is full, or stalls for 20 s. The export goes to the old server, and exits 0.
+**How it showed.** Two machines of five had an old mount at the target's path. The real server was full, or stalled for 20 s. The export went to the old server, and exited 0.
 
-**Cause.** `begin_draft` settles for the folder that two machines see if the others cannot write, or hang. That is wanted where the others lack the mount and have a read-only mount point, as in `export-needs-two-mounts`.
+**Cause.** The vote settled for the folder that two machines saw if the others could not write, or hung. That was wanted where the others lack the mount and have a read-only mount point, which looks the same.
 
-**Not tried.** A majority that has no room could fail the export, but one whose own disks are full looks the same.
+**Fix.** There is no vote: [an output root has an identity](../output-root-identity.md).
 
-**Test.** The case `full-folder-sends-export-to-old-mount`, marked.
+**Tests.** The cases `full-folder-sends-export-to-old-mount`, `stalled-folder-sends-export-to-old-mount` and `export-tie`.

@@ -1,11 +1,13 @@
 # An export that hangs holds up all others
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it shows.** A file server hangs in the middle of an export. Exports to a sound S3 store, which take 0.2 s, had not ended after 30 s.
+**How it showed.** A file server hung in the middle of an export. Exports to a sound S3 store, which take 0.2 s, had not ended after 30 s.
 
-**Cause, by reading.** The stuck writes hold all of each node's threads for exports, where the steps of the others queue. [Hung sorts](hung-disk-stalls-work.md) do the same to jobs.
+**Cause.** The stuck writes held all of each node's threads for exports, where the steps of the others queued.
 
-**Not tried.** A thread that hangs would have to give up its place and its memory, which it may still use when the call returns.
+**Fix.** Each output root has its own threads. They share the slots that bound memory, and a node has one more slot while a mount hangs. The stuck root cannot take that, since it has no thread left for it.
 
-**Test.** The case `hung-export-holds-up-s3-export`, marked.
+**Test.** The case `hung-export-holds-up-s3-export`.
+
+**Cost.** While a mount hangs, a node may hold the buffers of one more file, and other exports write one file at a time on it.

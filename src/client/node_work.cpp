@@ -1,7 +1,6 @@
 #include "client/node_work.h"
 
 #include "client/status.h"
-#include "s3/url.h"
 
 namespace prefixsort {
 namespace {
@@ -10,6 +9,7 @@ constexpr int64_t kLookEveryMs = 1'000;
 constexpr int64_t kRestMs = 3'000;  // for a node that did not answer, so that others get its tasks
 constexpr int64_t kPatienceMs = 60'000;
 constexpr int64_t kHangPatienceMs = 600'000;
+constexpr int64_t kHungAnswerMs = 2'000;  // what hangs on a node may be other storage than a test is about
 constexpr unsigned kLeastTries = 4;
 constexpr size_t kMostFaultyMachines = 8;
 constexpr uint64_t kTest = UINT64_MAX;  // in place of a task
@@ -40,68 +40,53 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
   for (Worker& worker : workers_) worker.running.clear();
 }
 
-NodeWork::Vote NodeWork::admit_by(const pb::Request& test, bool needs_majority) {
+bool NodeWork::admit_by(const Test& test, Until until) {
   test_ = test;
-  std::set<std::string> machines;
   for (Worker& worker : workers_) {
     worker.admission = Admission::kUntested;
-    machines.insert(worker.machine);
+    worker.test_reply.reset();
   }
-  Calls calls(client_.network(), [] {});
-  std::set<std::string> passed;
-  std::set<std::string> voters;  // were up at some time in the test
-  const auto have_enough_passed = [&] {
-    return passed.size() >= std::min<size_t>(2, machines.size()) &&
-           (!needs_majority || 2 * passed.size() > voters.size());
-  };
-  // A mount that hangs says nothing of S3, where two machines will not do.
-  const bool is_s3 = is_s3_url(test.export_step().target());
-  const auto is_awaited = [&](const Worker& worker) {
-    return worker.up && worker.admission == Admission::kUntested &&
-           (is_s3 || !worker.hangs || passed.size() < 2);
-  };
   const int64_t start_ms = last_busy_ms_ = steady_ms();
-  while (!have_enough_passed() && std::ranges::any_of(workers_, is_awaited) &&
-         steady_ms() - start_ms < kPatienceMs / 2) {
-    turn(calls, {}, {});
-    for (const Worker& worker : workers_) {
-      if (worker.admission == Admission::kPassed) passed.insert(worker.machine);
-      if (worker.up) voters.insert(worker.machine);
-    }
-  }
+  const auto has_passed = [](const Worker& worker) { return worker.admission == Admission::kPassed; };
+  const auto may_pass = [&](const Worker& worker) {
+    return has_passed(worker) || (worker.up && worker.admission == Admission::kUntested &&
+                                  steady_ms() - start_ms < (worker.hangs ? kHangPatienceMs : kPatienceMs));
+  };
+  const auto is_awaited = [&](const Worker& worker) {
+    return worker.up && !worker.test_reply &&
+           steady_ms() - start_ms < (worker.hangs ? kHungAnswerMs : kPatienceMs / 2);
+  };
+  const auto is_settled = [&] {
+    const bool have_answered = std::ranges::none_of(workers_, is_awaited);
+    if (count_machines(has_passed) >= until.machines) return have_answered || !until.all_answer;
+    return have_answered && std::ranges::any_of(workers_, &Worker::up) &&
+           count_machines(may_pass) < until.machines;
+  };
+  Calls calls(client_.network(), [] {});
+  while (!is_settled()) turn(calls, {}, {});
   for (Worker& worker : workers_) worker.running.clear();
-  if (have_enough_passed()) {
-    lone_machines_.clear();
-    return {true, passed.size()};
-  }
-  test_.reset();
-  for (Worker& worker : workers_) worker.admission = Admission::kPassed;
-  lone_machines_.insert(passed.begin(), passed.end());
-  return {false, passed.size()};
+  return count_machines(has_passed) >= until.machines;
 }
 
-void NodeWork::start_over() {
-  for (Worker& worker : workers_) worker.running.clear();
-  unfinished_.clear();
-  waiting_.clear();
-  faulty_machines_.clear();
-  lone_machines_.clear();
-  their_error_.reset();
+std::vector<Reply> NodeWork::test_replies() const {
+  std::vector<Reply> replies;
+  for (NodeId node = 0; node < workers_.size(); ++node) {
+    const Worker& worker = workers_[node];
+    const char* const silence = worker.hangs ? "has a mount that hangs" : "has not answered";
+    const std::string reason = fmt::format("{} {}", client_.node_name(node), worker.up ? silence : "is down");
+    replies.push_back(worker.test_reply.value_or(Reply{Error(Fault::kUnreachable, reason)}));
+  }
+  return replies;
 }
 
 bool NodeWork::may_work(const Worker& worker) const {
-  return worker.up && worker.admission != Admission::kFailed && !faulty_machines_.contains(worker.machine) &&
-         !lone_machines_.contains(worker.machine);
+  return worker.up && worker.admission != Admission::kFailed && !faulty_machines_.contains(worker.machine);
 }
 
-bool NodeWork::has_workers() const {
-  return std::ranges::any_of(workers_, [&](const Worker& worker) { return may_work(worker); });
-}
-
-size_t NodeWork::count_ready_machines() const {
-  std::set<std::string> machines;
+size_t NodeWork::count_machines(const std::function<bool(const Worker&)>& counts) const {
+  std::set<std::string_view> machines;
   for (const Worker& worker : workers_) {
-    if (may_work(worker) && !worker.hangs) machines.insert(worker.machine);
+    if (counts(worker)) machines.insert(worker.machine);
   }
   return machines.size();
 }
@@ -117,8 +102,10 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
   if (worker.running.erase(finished->tag) == 0) return;
   if (task != kTest && !unfinished_.contains(task)) return;
   const std::optional<Error>& error = finished->reply.error;
+  if (task == kTest) worker.test_reply = finished->reply;
   if (task == kTest && (!error || error->fault() != Fault::kUnreachable)) {
-    worker.admission = error ? Admission::kFailed : Admission::kPassed;
+    worker.admission =
+        !error && test_.passes(node, finished->reply.body) ? Admission::kPassed : Admission::kFailed;
   } else if (error) {
     note_error(worker, *error);
     take_back(task, error->what());
@@ -149,7 +136,7 @@ void NodeWork::look_at_nodes() {
         worker.hangs = hangs.output() || hangs.disk();
         continue;
       }
-      if (test_) worker.admission = Admission::kUntested;  // it may come back with other mounts
+      if (test_.passes) worker.admission = Admission::kUntested;  // it may come back with other mounts
       for (const uint64_t tag : std::exchange(worker.running, {}))
         take_back(calls_made_[tag].second, fmt::format("node {} is down", client_.node_name(node)));
     }
@@ -200,7 +187,7 @@ void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
   const auto start = [&](NodeId node, uint64_t task) {
     if (task != kTest && waiting_.erase(task) == 0) return;
     workers_[node].running.insert(calls_made_.size());
-    calls.start(calls_made_.size(), node, task == kTest ? *test_ : make(task), {});
+    calls.start(calls_made_.size(), node, task == kTest ? test_.request : make(task), {});
     calls_made_.emplace_back(node, task);
   };
   for (NodeId node = 0; node < workers_.size(); ++node) {

@@ -23,20 +23,20 @@ class NodeWork {
   // Each task comes with the node that is best placed for it, or kNoNode. `take` gets one reply for each.
   void run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take);
   std::string run_one(const pb::Request& request);
-  struct Vote {
-    bool is_won = false;
-    size_t machines = 0;  // that have carried out the test
+  ClusterClient& client() const { return client_; }
+
+  struct Test {
+    pb::Request request;
+    std::function<bool(NodeId, const std::string& body)> passes;
   };
-  // Won once nodes of two machines, or of the only one, have carried out `test`. With `needs_majority` they
-  // must also be most of the machines that are up. From then on a node gets tasks only after it has too.
-  // Otherwise the machines that have carried it out get no more tasks.
-  Vote admit_by(const pb::Request& test, bool needs_majority);
-  // Forgets all tasks, errors and lost votes.
-  void start_over();
-  // Whether some node is up that may yet get a task.
-  bool has_workers() const;
-  // How many machines have such a node that does not hang.
-  size_t count_ready_machines() const;
+  struct Until {
+    size_t machines = 1;      // have passed
+    bool all_answer = false;  // and the other nodes have answered too, but for those that are down or hang
+  };
+  // From now on, a node gets tasks only once it has passed the test. False if too few machines can.
+  bool admit_by(const Test& test, Until until);
+  // By node. For one that has not answered, an error says why.
+  std::vector<Reply> test_replies() const;
 
  private:
   enum class Admission : uint8_t { kUntested, kPassed, kFailed };
@@ -45,6 +45,7 @@ class NodeWork {
     bool up = false;
     bool hangs = false;
     Admission admission = Admission::kPassed;
+    std::optional<Reply> test_reply;
     int64_t rest_until_ms = 0;
     std::set<uint64_t> running;  // tags of calls
     std::vector<uint64_t> own;   // tasks that it is best placed for
@@ -56,6 +57,7 @@ class NodeWork {
 
   void turn(Calls& calls, const MakeRequest& make, const TakeReply& take);
   bool may_work(const Worker& worker) const;
+  size_t count_machines(const std::function<bool(const Worker&)>& counts) const;
   void look_at_nodes();
   void hand_out(Calls& calls, const MakeRequest& make);
   void race_hung_workers();
@@ -67,8 +69,7 @@ class NodeWork {
   std::vector<Worker> workers_;  // by node
   std::set<std::string> faulty_machines_;
   std::optional<Error> their_error_;
-  std::optional<pb::Request> test_;
-  std::set<std::string> lone_machines_;  // passed a test that too few did
+  Test test_;
   std::set<uint64_t> unfinished_;
   std::set<uint64_t> waiting_;
   std::map<uint64_t, Failures> failures_;

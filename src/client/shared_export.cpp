@@ -1,7 +1,7 @@
 #include "client/shared_export.h"
 
 #include "base/checksum.h"
-#include "client/node_work.h"
+#include "client/output_roots.h"
 #include "client/status.h"
 #include "protocol/ids.h"
 
@@ -42,53 +42,6 @@ NodeId first_holder(const OpenTable& table, const Slices& slices) {
   return range.holders().empty() ? kNoNode : range.holders(0);
 }
 
-// A node that lacks the mount writes to its own disk, and one with an old mount or endpoint to another
-// server. Neither can tell. So the draft is where most machines find a mark that was just put there, and only
-// nodes that find it take part. Without a majority, the folder that the most see will do, if two do. In S3
-// nothing less will, since a machine that reaches no store just now may have the right endpoint.
-std::string begin_draft(NodeWork& work, pb::Request request) {
-  constexpr int kMostOpeners = 8;
-  pb::ExportStep& step = *request.mutable_export_step();
-  const bool is_s3 = is_s3_url(step.target());
-  struct {
-    size_t machines = 0;
-    uint64_t mark = 0;
-    std::string reply;
-  } best;
-  for (int openers = 1; openers <= kMostOpeners; ++openers) {
-    step.mutable_begin();
-    step.set_mark(random_id() | 1);
-    std::string reply;
-    try {
-      reply = work.run_one(request);
-    } catch (const Error& error) {
-      if (best.machines == 0 || error.fault() == Fault::kFailed) throw;
-      break;  // the others may not even write to the mount point
-    }
-    step.mutable_find_mark();
-    const NodeWork::Vote vote = work.admit_by(request, true);
-    if (vote.is_won) return reply;
-    if (!is_s3 && vote.machines > std::max<size_t>(best.machines, 1))
-      best = {vote.machines, step.mark(), reply};
-    if (best.machines > 0 ? work.count_ready_machines() <= best.machines : !work.has_workers()) break;
-  }
-  if (best.machines > 0) {
-    work.start_over();
-    step.mutable_find_mark();
-    step.set_mark(best.mark);
-    if (work.admit_by(request, false).is_won) return best.reply;
-  }
-  if (is_s3)
-    fail(Fault::kBadInput,
-         "too few machines see the same {}; start the nodes that are down, check the server, and give all "
-         "nodes the same AWS_ENDPOINT_URL and credentials",
-         step.target());
-  fail(Fault::kBadInput,
-       "no two machines that are up see the same {}; export to a folder that all nodes share, and check that "
-       "it is mounted",
-       step.target());
-}
-
 Exported write_and_publish(OpenTable& table, const ExportOptions& options, const std::vector<Slices>& parts,
                            const pb::Hiding& taken_down, unsigned slots_per_node) {
   pb::Request common;
@@ -97,8 +50,12 @@ Exported write_and_publish(OpenTable& table, const ExportOptions& options, const
   common.mutable_export_step()->set_parts(parts.size());
   common.mutable_export_step()->set_id(id_of(table, common.export_step(), parts));
   NodeWork work(table.client(), slots_per_node);
+  *common.mutable_export_step()->mutable_root() = admit_by_identity(work, options.dir);
 
-  const Ids kept = to_ids(parse<pb::IdSet>(begin_draft(work, common)));
+  pb::Request begin = common;
+  begin.mutable_export_step()->mutable_begin();
+  const Ids kept = to_ids(parse<pb::IdSet>(work.run_one(begin)));
+  rule_out_copies(work, common.export_step().root(), options.dir);
   std::map<uint64_t, NodeId> left;
   for (uint64_t number = 0; number < parts.size(); ++number) {
     if (!std::ranges::binary_search(kept, number)) left[number] = first_holder(table, parts[number]);

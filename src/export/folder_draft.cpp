@@ -19,9 +19,7 @@ namespace fs = std::filesystem;
 class FolderDraft final : public SharedDraft {
  public:
   FolderDraft(const Path& target, std::string id, const Roots& roots)
-      : target_(resolve_target(target)),
-        id_(std::move(id)),
-        folder_(target_.parent_path() / drafts_name(target_.filename().native()) / id_) {
+      : target_(resolve_target(target)), id_(std::move(id)), folder_(drafts_of(target_) + id_) {
     for (const Path& path : {target_, files(), notes(), partial(), gates()}) {
       if (!roots.contains(path)) roots.refuse(target);
     }

@@ -90,11 +90,10 @@ std::vector<S3Url> list_all(const S3Url& prefix) {
 class S3Draft final : public SharedDraft {
  public:
   S3Draft(const std::string& target, std::string id, const Roots& roots, Uploads uploads)
-      : target_(S3Url::parse_folder(target)), id_(std::move(id)), uploads_(std::move(uploads)) {
-    const std::string key = target_.key.substr(0, target_.key.size() - 1);
-    const size_t name_start = key.rfind('/') + 1;
-    if (name_start == key.size()) fail(Fault::kUsage, "{} names no folder; write s3://BUCKET/FOLDER", target);
-    drafts_ = {target_.bucket, key.substr(0, name_start) + drafts_name(key.substr(name_start)) + "/"};
+      : target_(S3Url::parse_folder(target)),
+        id_(std::move(id)),
+        uploads_(std::move(uploads)),
+        drafts_(S3Url::parse_folder(drafts_of(target))) {
     roots.check(target_);
     roots.check(drafts_);
   }

@@ -22,6 +22,8 @@ class SharedDraft : public ExportDraft {
   // The target is a folder or an s3:// prefix below one of the roots.
   static std::unique_ptr<SharedDraft> open(const std::string& target, const std::string& id,
                                            const Roots& roots, const Uploads& uploads);
+  // The folder or prefix that has all drafts for the target, without links and ended by a slash.
+  static std::string drafts_of(const std::string& target);
 
   // Throws unless the target is vacant. Returns the names of the files and notes that are finished already.
   virtual std::set<std::string> begin() const = 0;
@@ -33,7 +35,6 @@ class SharedDraft : public ExportDraft {
 
  protected:
   static constexpr const char* kIdFile = ".prefixsort-export";  // in the target
-  static std::string drafts_name(std::string_view target_name);
 };
 
 std::unique_ptr<SharedDraft> open_folder_draft(const Path& target, const std::string& id, const Roots& roots);

@@ -73,8 +73,8 @@ void route(Gateway& gateway, HttpConnection& connection, const Target& target, G
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
-  for (const auto routes :
-       {job_routes, table_routes, version_routes, takedown_routes, cdx_routes, cluster_routes}) {
+  for (const auto routes : {job_routes, table_routes, version_routes, takedown_routes, output_root_routes,
+                            cdx_routes, cluster_routes}) {
     for (const Route& route : routes()) {
       auto names = target.match(route.path);
       if (!names) continue;

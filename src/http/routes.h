@@ -39,6 +39,7 @@ std::vector<Route> job_routes();
 std::vector<Route> table_routes();
 std::vector<Route> version_routes();
 std::vector<Route> takedown_routes();
+std::vector<Route> output_root_routes();
 std::vector<Route> cdx_routes();
 std::vector<Route> cluster_routes();
 

@@ -30,22 +30,30 @@ Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind
     folders_.push_back(is_s3_url(root.native()) ? S3Url::parse_folder(root.native()).text()
                                                 : with_slash(std::filesystem::absolute(root)));
   }
+  std::ranges::sort(folders_, std::greater(), &std::string::size);
 }
 
 Roots::Place Roots::place_of(const Path& path) const {
-  return place_of_real(resolve(path), path, Place::kAbove);
+  return find(resolve(path), path, Place::kAbove).place;
 }
 
 bool Roots::contains(const Path& path) const {
-  return place_of_real(resolve(path), path, Place::kInside) == Place::kInside;
+  return find(resolve(path), path, Place::kInside).place == Place::kInside;
+}
+
+std::optional<std::string> Roots::root_of(const std::string& path) const {
+  const Path real = is_s3_url(path) ? Path(S3Url::parse_folder(path).text()) : resolve(path);
+  return find(real, path, Place::kInside).root;
 }
 
 // Any root's mount may hang, so their links are followed only as far as needed, the likeliest root's first.
-Roots::Place Roots::place_of_real(const Path& real, const Path& given, Place enough) const {
+Roots::Found Roots::find(const Path& real, const Path& given, Place enough) const {
   const std::string text = with_slash(real);
   // The start of a path without links has none either.
-  if (std::ranges::any_of(folders_, [&](const std::string& folder) { return text.starts_with(folder); }))
-    return Place::kInside;
+  for (const std::string& folder : folders_) {
+    if (text.starts_with(folder)) return {Place::kInside, folder};
+  }
+  if (is_s3_url(text)) return {};
   const auto likeness = [&, asked = with_slash(given)](const std::string& folder) {
     const auto shared = [&](const std::string& path) {
       return std::ranges::mismatch(folder, path).in1 - folder.begin();
@@ -61,11 +69,11 @@ Roots::Place Roots::place_of_real(const Path& real, const Path& given, Place eno
     std::error_code broken;
     const std::string root = with_slash(std::filesystem::weakly_canonical(folder, broken));
     if (broken) continue;
-    if (text.starts_with(root)) return Place::kInside;
+    if (text.starts_with(root)) return {Place::kInside, folder};
     if (root.starts_with(text)) place = Place::kAbove;
     if (place == enough) break;
   }
-  return place;
+  return {place};
 }
 
 File Roots::open(const Path& path) const {
@@ -75,8 +83,7 @@ File Roots::open(const Path& path) const {
   if (pin_descriptor < 0) refuse_unreadable(path);
   const File pin(pin_descriptor, path);
   const Path pinned = fmt::format("/proc/self/fd/{}", pin.descriptor());
-  if (place_of_real(std::filesystem::read_symlink(pinned), path, Place::kInside) != Place::kInside)
-    refuse(path);
+  if (find(std::filesystem::read_symlink(pinned), path, Place::kInside).place != Place::kInside) refuse(path);
   if (struct stat status{}; ::fstat(pin.descriptor(), &status) != 0 || !S_ISREG(status.st_mode))
     fail(Fault::kBadInput, "{} is not a regular file; narrow the pattern, or pipe it to submit",
          path.string());

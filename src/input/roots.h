@@ -21,6 +21,8 @@ class Roots {
   // The path need not exist. One that is above a root may be inside another too.
   Place place_of(const Path& path) const;
   bool contains(const Path& path) const;
+  // The innermost one that has this path or URL, ended by a slash.
+  std::optional<std::string> root_of(const std::string& path) const;
   // Opens a regular file inside the roots, even while links are being swapped, or throws kBadInput.
   File open(const Path& path) const;
   // The same for a path that a user has given: the error does not tell what exists outside.
@@ -30,10 +32,14 @@ class Roots {
   [[noreturn]] void refuse(const Path& path) const;
 
  private:
-  Place place_of_real(const Path& real, const Path& given, Place enough) const;
+  struct Found {
+    Place place = Place::kOutside;
+    std::optional<std::string> root;  // if it is inside
+  };
+  Found find(const Path& real, const Path& given, Place enough) const;
 
   std::string kind_;
-  std::vector<std::string> folders_;  // URLs or absolute paths, each ended by a slash
+  std::vector<std::string> folders_;  // URLs or absolute paths, each ended by a slash; longest first
 };
 
 // Throws kBadInput with the reason in errno.

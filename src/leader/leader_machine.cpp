@@ -1,5 +1,6 @@
 #include "leader/leader_machine.h"
 
+#include "leader/output_roots.h"
 #include "leader/planning/base_files.h"
 #include "leader/tables/table_changes.h"
 #include "leader/tables/table_views.h"
@@ -219,6 +220,12 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
       return answer([&] { return context_.hidden.read(request.read_hidden(), context_.host.steady_ms()); });
     case pb::Request::kRemove:
       return answer([&] { remove_once(context_.records, request.remove()); });
+    case pb::Request::kListOutputRoots:
+      return answer([&] { return list_output_roots(context_.records); });
+    case pb::Request::kRecordOutputRoot:
+      return answer([&] {
+        return record_output_root(context_.records, request.record_output_root(), context_.host.unix_ms());
+      });
     case pb::Request::kGetTicket:
       return answer([&] { return give_ticket(context_.records); });
     default:

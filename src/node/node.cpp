@@ -475,11 +475,8 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       answer_on(copies_, call, [=, this] { context_.store.check(request->check_file()); });
       return true;
     case pb::Request::kExportStep:
-      answer_on(exporting_, call, [=, this] {
-        return exporter_.run(request->export_step(), [&] {
-          if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
-        });
-      });
+    case pb::Request::kRootStep:
+      exporter_.serve(request, call);
       return true;
     case pb::Request::kLoadLocal:
       // It takes a sort's turn, and so its memory.

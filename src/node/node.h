@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/workers.h"
-#include "client/shared_export.h"
 #include "node/command_log.h"
 #include "node/config_sync.h"
 #include "node/membership.h"
@@ -65,7 +64,6 @@ class Node {
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
   // wait for their own pool on other nodes, along a tree and with a timeout. base/wait_order.h puts locks and
   // loans into the same order, and asserts it.
-  Workers exporting_{export_slots(*context_.cluster.get()), 19};  // jobs get the cores first
   Workers sorting_{1, kJobNiceness};
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
   Workers ranges_{context_.limits.ranges_at_once, kJobNiceness + 10};

@@ -2,8 +2,9 @@
 
 #include "base/disk_call.h"
 #include "base/log.h"
-#include "client/export_table.h"
+#include "client/shared_export.h"
 #include "export/shared_draft.h"
+#include "node/serving/root_steps.h"
 #include "protocol/ids.h"
 #include "sorter/crew.h"
 
@@ -27,11 +28,8 @@ std::string receipt_name(const pb::ExportStep& step, uint64_t number) {
   return part_name(step, number) + ".totals";
 }
 
-std::string mark_name(const pb::ExportStep& step) { return fmt::format("mark-{:016x}", step.mark()); }
-
 Ids begin(const SharedDraft& draft, const pb::ExportStep& step) {
   const std::set<std::string> names = draft.begin();
-  if (step.mark() != 0) write_whole(draft.create_note(mark_name(step)), "");
   Ids finished;
   for (uint64_t number = 0; number < step.parts(); ++number) {
     const std::string name = part_name(step, number);
@@ -86,22 +84,48 @@ void publish(const SharedDraft& draft, const pb::ExportStep& step) {
   }
 }
 
+bool takes_slot(const pb::ExportStep& step) { return step.has_part() || step.has_publish(); }
+
+const std::string& path_of(const pb::Request& request) {
+  if (request.has_export_step()) return request.export_step().root().path();
+  return request.root_step().has_target() ? request.root_step().target() : request.root_step().root();
+}
+
 }  // namespace
 
-pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>& check) try {
-  check();
+Exporter::Exporter(NodeContext& node)
+    : node_(node), workers_(node.cluster.get()->output_roots, export_slots(*node.cluster.get())) {}
+
+void Exporter::serve(const std::shared_ptr<const pb::Request>& request,
+                     const std::shared_ptr<Incoming>& call) {
+  const auto check = [call] {
+    if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
+  };
+  const auto work = [=, this] {
+    check();
+    const Roots roots(node_.cluster.get()->output_roots, "output");
+    try {
+      return request->has_root_step() ? run_root_step(roots, request->root_step()).SerializeAsString()
+                                      : run(roots, request->export_step(), check).SerializeAsString();
+    } catch (const std::filesystem::filesystem_error& error) {
+      fail(Fault::kDisk, "{}", error.what());  // this machine's own trouble, such as a barred mount point
+    }
+  };
+  workers_.post(path_of(*request), takes_slot(request->export_step()),
+                [=, this] { answer_or_refuse(*call, work, node_.name + ": "); });
+}
+
+pb::IdSet Exporter::run(const Roots& roots, const pb::ExportStep& step, const std::function<void()>& check) {
+  check_identity(roots, step.target(), step.root());
+  const std::shared_ptr<void> slot = takes_slot(step) ? workers_.take_slot(check) : nullptr;
   uint64_t text_bytes = step.publish().totals().bytes();
   for (const pb::RangeView& range : step.part().table().ranges()) text_bytes += range.totals().bytes();
-  const Roots roots(node_.cluster.get()->output_roots, "output");
   const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()), roots,
                                        {node_.store.scratch(), text_bytes});
   if (step.has_begin()) return to_id_set(begin(*draft, step));
-  if (step.has_find_mark()) draft->open_note(mark_name(step));
   if (step.has_part()) write(*client(), *draft, step, check);
   if (step.has_publish()) publish(*draft, step);
   return {};
-} catch (const std::filesystem::filesystem_error& error) {
-  fail(Fault::kDisk, "{}", error.what());  // this machine's own trouble, such as a barred mount point
 }
 
 std::shared_ptr<ClusterClient> Exporter::client() {

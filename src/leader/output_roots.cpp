@@ -1,0 +1,24 @@
+#include "leader/output_roots.h"
+
+#include <algorithm>
+
+namespace prefixsort {
+
+pb::OutputRootList list_output_roots(const Records& records) {
+  return records.get<pb::OutputRootList>("roots", 0).value_or(pb::OutputRootList());
+}
+
+pb::OutputRootList record_output_root(Records& records, const pb::RecordOutputRoot& request,
+                                      uint64_t unix_ms) {
+  pb::OutputRootList list = list_output_roots(records);
+  const auto found = std::ranges::find(*list.mutable_roots(), request.root().path(), &pb::OutputRoot::path);
+  const bool is_new = found == list.mutable_roots()->end();
+  if (request.replaces() != (is_new ? 0 : found->identity())) return list;
+  pb::OutputRoot& root = is_new ? *list.add_roots() : *found;
+  root = request.root();
+  root.set_recorded_unix_ms(unix_ms);
+  records.write(Records::Change().put("roots", 0, list), {});
+  return list;
+}
+
+}  // namespace prefixsort

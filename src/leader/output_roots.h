@@ -1,0 +1,13 @@
+#pragma once
+
+#include "leader/records.h"
+
+// The catalogue's side of client/output_roots.h.
+namespace prefixsort {
+
+pb::OutputRootList list_output_roots(const Records& records);
+// Lists them afterwards, whether or not the request came in time.
+pb::OutputRootList record_output_root(Records& records, const pb::RecordOutputRoot& request,
+                                      uint64_t unix_ms);
+
+}  // namespace prefixsort

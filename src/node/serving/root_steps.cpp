@@ -1,0 +1,52 @@
+#include "node/serving/root_steps.h"
+
+#include <algorithm>
+
+#include "base/disk_call.h"
+#include "base/error.h"
+#include "export/marks.h"
+#include "export/shared_draft.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+std::string root_of(const Roots& roots, const std::string& folder, const std::string& given) {
+  const DiskCall call(Storage::kOutput);
+  const std::optional<std::string> root = roots.root_of(folder);
+  if (!root) roots.refuse(given);
+  return *root;
+}
+
+}  // namespace
+
+pb::RootView run_root_step(const Roots& roots, const pb::RootStep& step) {
+  const std::string& given = step.has_target() ? step.target() : step.root();
+  const std::string folder = step.has_target() ? SharedDraft::drafts_of(given) : root_of(roots, given, given);
+  pb::RootView view;
+  view.set_root(root_of(roots, folder, given));
+  const auto recorded = std::ranges::find(step.recorded().roots(), view.root(), &pb::OutputRoot::path);
+  const bool is_recorded = recorded != step.recorded().roots().end();
+  view.set_has_root(is_recorded ? has_mark(view.root(), recorded->identity()) : has_folder(view.root()));
+  if (is_recorded && !view.has_root()) return view;
+
+  if (step.action() == pb::RootStep::PUT_MARK) {
+    view.set_mark(random_id() | 1);
+    put_mark(folder, view.mark());
+    // A bucket's rule that expires old exports would take the identity too, if that grew old.
+    if (is_recorded && is_s3_url(folder)) put_mark(view.root(), recorded->identity());
+  } else if (step.action() == pb::RootStep::REMOVE_MARK) {
+    remove_mark(folder, step.mark());
+  } else if (step.mark() != 0 && has_mark(folder, step.mark())) {
+    view.set_mark(step.mark());
+  }
+  return view;
+}
+
+void check_identity(const Roots& roots, const std::string& target, const pb::OutputRoot& root) {
+  if (!has_mark(root_of(roots, SharedDraft::drafts_of(target), target), root.identity()))
+    fail(Fault::kDisk, "{} has lost its file {}; check the mount or endpoint", root.path(),
+         mark_name(root.identity()));
+}
+
+}  // namespace prefixsort
