@@ -1,0 +1,22 @@
+#include "format/block.h"
+
+#include "format/fixed_record.h"
+
+namespace prefixsort {
+
+size_t size_of_block(std::string_view stored_blocks) {
+  ByteReader fields(stored_blocks);
+  take_record<uint32_t>(fields);
+  fields.sized();
+  return stored_blocks.size() - fields.rest().size();
+}
+
+size_t verify_block(std::string_view stored_blocks, uint64_t seed) {
+  ByteReader fields(stored_blocks);
+  const auto sum = take_record<uint32_t>(fields);
+  if (static_cast<uint32_t>(checksum(fields.sized(), seed)) != sum)
+    fail(Fault::kCorrupt, "a block of keys fails its checksum");
+  return stored_blocks.size() - fields.rest().size();
+}
+
+}  // namespace prefixsort

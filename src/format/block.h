@@ -1,0 +1,26 @@
+// A *block* is some sorted entries, packed. BlockBuilder writes it and BlockIterator reads it. This is what
+// can be done with it without its model.
+
+#pragma once
+
+#include <string_view>
+
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+// How much a block holds. Readers need not know it.
+enum class BlockScale : uint8_t {
+  kSmall = 1,   // for files: a few KB, in which a key is found in some microseconds
+  kLarge = 16,  // for streams, which are only read in order
+};
+
+// No block is longer than this, stored or unpacked.
+constexpr size_t kMostBlockBytes = kMaxKeyBytes + (512 << 10);
+
+// The size of the first of some stored blocks that lie end to end. Throws kCorrupt if it is cut short.
+size_t size_of_block(std::string_view stored_blocks);
+// The same, but it also verifies the checksum. `seed` is the one that the block was finished with.
+size_t verify_block(std::string_view stored_blocks, uint64_t seed = 0);
+
+}  // namespace prefixsort

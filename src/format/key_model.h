@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+// What a model learns from: stretches of neighbouring entries, with the LCPs that they will have in blocks.
+class KeySample {
+ public:
+  void add(const Entry& entry);
+  size_t bytes() const { return keys_.size(); }
+  std::vector<Entry> entries() const;
+
+ private:
+  struct Numbers {
+    uint32_t key_bytes;
+    uint32_t lcp;
+    uint64_t count;
+  };
+  std::string keys_;
+  std::vector<Numbers> numbers_;
+};
+
+// What a table's keys look like, learnt once from a sample, so that even small blocks pack well. Any model
+// packs any keys. The empty one knows nothing: its stored form is empty and its id is 0.
+// Immutable and thread-safe.
+class KeyModel {
+ public:
+  // Returns the stored form, of at most `max_bytes`. It is empty if no model would help on such keys.
+  static std::string train(const KeySample& sample, size_t max_bytes);
+
+  // The model with this id if the process has it, or else what `read` returns, loaded. Throws kCorrupt if
+  // that has another id.
+  static std::shared_ptr<const KeyModel> cached(uint64_t id, const std::function<std::string()>& read);
+  static const std::shared_ptr<const KeyModel>& none();  // the empty model
+
+  // Loads the stored form. Throws kCorrupt.
+  explicit KeyModel(std::string_view stored);
+  ~KeyModel();
+
+  const std::string& stored() const { return stored_; }
+  uint64_t id() const { return id_; }
+  bool empty() const { return stored_.empty(); }
+  size_t memory_bytes() const;
+
+  struct Codes;
+  const Codes& codes() const { return *codes_; }
+
+ private:
+  std::string stored_;
+  uint64_t id_;
+  std::unique_ptr<Codes> codes_;
+};
+
+}  // namespace prefixsort
