@@ -20,7 +20,8 @@ BlockBuilder::BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale siz
       general_(general) {}
 
 void BlockBuilder::add(const Entry& entry) {
-  invariant(!full(), "a full block takes no more entries");
+  invariant(!ends_before(entry), "a full block takes no more entries");
+  least_lcp_ = std::min(least_lcp_, entry.lcp);
   const std::string_view suffix = entry.key.substr(entry.lcp);
   copy_text(suffix, text_.extend(suffix.size()));
   text_.add_byte('\n');
@@ -44,6 +45,7 @@ void BlockBuilder::finish(std::string& out, uint64_t seed) {
   text_.clear();
   numbers_.clear();
   entries_ = 0;
+  least_lcp_ = UINT32_MAX;
 }
 
 }  // namespace prefixsort

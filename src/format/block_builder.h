@@ -17,7 +17,7 @@ class BlockBuilder {
   explicit BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale size = BlockScale::kSmall,
                         Codec general = Codec::kLight);
 
-  // The key has no LF, and the count is any number. The block must not be full.
+  // The key has no LF, and the count is any number.
   // Even a block's first key is stored without its first `entry.lcp` bytes, which the reader takes from a
   // *base*: any text that starts with them, such as the key before, a separator or a range's lower bound.
   // With an LCP of 0 there, the block needs no base.
@@ -25,7 +25,12 @@ class BlockBuilder {
 
   size_t entries() const { return entries_; }
   bool empty() const { return entries() == 0; }
-  bool full() const { return text_.size() + numbers_.size() >= most_bytes_; }
+  // Whether the block must be finished before this entry is added. It waits for an entry that shares little
+  // with the one before, as that makes a short separator.
+  bool ends_before(const Entry& next) const {
+    const size_t separator_bytes = std::min<size_t>(next.lcp - std::min(next.lcp, least_lcp_), 4 << 10);
+    return text_.size() + numbers_.size() >= most_bytes_ + (32 * separator_bytes);
+  }
 
   // Appends the stored block, which must not be empty, and starts the next. `seed` goes into the checksum,
   // so that a block can be tied to its place.
@@ -36,6 +41,7 @@ class BlockBuilder {
   size_t most_bytes_;
   Codec general_;
   size_t entries_ = 0;
+  uint32_t least_lcp_ = UINT32_MAX;
   ByteBuffer text_;
   ByteBuffer numbers_;
   std::string body_;

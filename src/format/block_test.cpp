@@ -100,10 +100,10 @@ std::vector<Block> build(const Model& model, const Keys& keys, BlockScale size =
   BlockBuilder builder(model, size);
   std::vector<Block> blocks;
   for (const Entry& entry : entries_of(keys)) {
+    if (builder.ends_before(entry)) builder.finish(blocks.back().stored);
     if (builder.empty()) blocks.emplace_back();
     builder.add(entry);
     blocks.back().entries.push_back(entry);
-    if (builder.full()) builder.finish(blocks.back().stored);
   }
   if (!builder.empty()) builder.finish(blocks.back().stored);
   return blocks;
