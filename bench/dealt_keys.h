@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/padded.h"
 #include "strings/entry.h"
 #include "strings/lcp.h"
 
@@ -41,6 +42,7 @@ inline SortedKeys to_entries(std::vector<std::string_view> keys) {
 // A file's keys in memory: all together, and dealt to origins at random.
 struct DealtKeys {
   DealtKeys(const Path& path, size_t origin_count) : text(read_file(path)) {
+    text.reserve(text.size() + kPaddingBytes);
     std::mt19937_64 random(1);
     std::vector<std::string_view> keys = lines_of(text);
     std::vector<std::vector<std::string_view>> shares(origin_count);

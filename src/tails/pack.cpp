@@ -1,0 +1,174 @@
+// One pass over a tail's fields, which never goes back. pieces.h draws the result.
+//
+//   text piece = shape | for each value in turn, its edits and cases or its spelling
+//   shape      = its code, or 0 and then for each field: which follows the last, and its form
+
+#include "base/cpu.h"
+#include "tails/digest.h"
+#include "tails/model.h"
+
+namespace prefixsort::tails {
+namespace {
+
+// A piece that has reached this size takes no further value, so it stays short.
+constexpr size_t kFullBytes = 120;
+constexpr size_t kMostShapeBytes = (1 + 2 * kMostShapeSteps) * Code::kMostBits / 8;
+
+Writer put_steps(const Model& model, std::string_view shape, Writer out) {
+  const Field* last = &model.fields[kStart];
+  for (size_t at = 0; at < shape.size(); at += 2) {
+    uint16_t step = 0;
+    std::memcpy(&step, &shape[at], sizeof step);
+    const uint8_t next = model.steps[step].field;
+    out.put(last->next_code, std::ranges::find(last->next, next) - last->next.begin());
+    last = &model.fields[next];
+    out.put(last->form_code, step - last->first_step);
+  }
+  return out;
+}
+
+struct Rooms {
+  using Room = std::array<char, kMostShortBytes + kPaddingBytes>;
+
+  Room names, numbers;
+  std::array<uint16_t, kMostShapeSteps + kStride> shape;
+};
+
+class Packer {
+ public:
+  // Text is written straight to `out`, far enough on for all that comes before it.
+  static constexpr size_t kTextStart =
+      (kShortPieces.size() * (1 + kMostShortBytes)) + kMostShapeBytes + kStride;
+
+  [[gnu::always_inline]] Packer(const Model& model, Padded head, Tally* tally, Rooms& rooms, char* out)
+      : model_(model),
+        head_(head),
+        tally_(tally),
+        rooms_(rooms),
+        out_(out),
+        digests_end_(out + kShortPieces.size()),
+        names_(rooms.names.data(), tally),
+        numbers_(rooms.numbers.data(), tally),
+        text_(out + kTextStart, tally) {}
+
+  // Returns the shape.
+  [[gnu::always_inline]] Padded put_fields(Padded rest) {
+    const Field* field = &model_.fields[kStart];
+    size_t steps = 0;
+    do {
+      field = steps + 1 < kMostShapeSteps ? &next_field(*field, rest) : &model_.fields[kRest];
+      rest = rest.from(field->lead.size());
+      const size_t size = value_bytes(rest, field->end);
+      rooms_.shape[steps++] = put_value(*field, padded(rest.data(), size));
+      rest = rest.from(size);
+    } while (field->end != Field::kAtEndOfLine);
+    return padded(reinterpret_cast<const char*>(rooms_.shape.data()), 2 * steps);
+  }
+
+  // Returns the end of the packed tail.
+  [[gnu::always_inline]] char* finish(Padded shape) {
+    out_[0] = static_cast<char>(digests_end_ - out_ - kShortPieces.size());
+    out_[1] = static_cast<char>(names_.bytes().size());
+    out_[2] = static_cast<char>(numbers_.bytes().size());
+    char* const start = append(append(digests_end_, names_.bytes()), numbers_.bytes());
+    Writer out(start, tally_);
+    const std::optional<uint32_t> known = model_.shape_index.find(model_.shapes, shape);
+    out.put(model_.shape_code, known ? 1 + *known : 0);
+    if (!known) out = put_steps(model_, shape, out);
+    out.put_all(text_);
+    return start + out.bytes().size();
+  }
+
+ private:
+  [[gnu::always_inline]] const Field& next_field(const Field& last, Padded rest) const {
+    for (const uint16_t* next = last.next.data();; ++next) {
+      const Field& field = model_.fields[*next];
+      if (starts_with(rest, field.lead.view()) &&
+          (field.columns == 0 || (!rest.starts_with('{') && field.columns == count_columns(rest))))
+        return field;
+    }
+  }
+
+  // Returns the step of the first form that fits.
+  [[gnu::always_inline]] unsigned put_value(const Field& field, Padded value) {
+    if (const std::optional<uint32_t> word = field.word_index.find(field.words, value))
+      return field.first_step + 1 + *word;
+    unsigned step = field.first_form_step;
+    for (const Form& form : field.forms) {
+      if (form.lead.size() == 0 || starts_with(value, form.lead.view())) {
+        if (const std::optional<unsigned> variant = put_as(field, form, value.from(form.lead.size())))
+          return step + *variant;
+      }
+      step += form.kind == Form::kUrl ? kUrlVariants : 1;
+    }
+    model_.spelling.put(value, text_);
+    return field.first_step;
+  }
+
+  [[gnu::always_inline]] std::optional<unsigned> put_as(const Field& field, const Form& form, Padded value) {
+    if (form.kind == Form::kUrl) return model_.urls.put(value, head_.surt, model_.spelling, text_);
+    if (form.kind == Form::kDigest) {
+      const Alphabet alphabet = kAlphabets[form.variant];
+      if (value.size() != form.size || !is_digest(value, alphabet) || digests_end_ >= out_ + kFullBytes)
+        return {};
+      digests_end_ = pack_digest(value, alphabet, digests_end_);
+      return 0;
+    }
+    if (numbers_.bits() + names_.bits() >= 8 * kFullBytes) return {};
+    if (form.kind == Form::kName)
+      return field.names.put(value, head_.stamp, numbers_, names_) ? std::optional(0U) : std::nullopt;
+    if (!is_number(value)) return {};
+    if (!field.follows_digest) {
+      numbers_.put_number(field.numbers, parse_number(value));
+      return 0;
+    }
+    if (digests_end_ >= out_ + kFullBytes) return {};
+    Writer out(digests_end_, tally_);
+    out.put_number(field.numbers, parse_number(value));
+    digests_end_ += out.bytes().size();
+    return 0;
+  }
+
+  const Model& model_;
+  Head head_;
+  Tally* tally_;
+  Rooms& rooms_;
+  char* out_;
+  char* digests_end_;
+  Writer names_, numbers_, text_;
+};
+
+[[gnu::always_inline]] inline Padded pack_with(const Model& model, Padded key, size_t head_bytes,
+                                               Tally* tally, Rooms& rooms, ByteBuffer& out) {
+  constexpr size_t kMostBytesPerByte = 8;  // where every edit and every case has the longest code
+  char* const room =
+      out.extend(Packer::kTextStart + (kMostBytesPerByte * (key.size() - head_bytes + kMostShapeSteps)));
+  Packer packer(model, padded(key.data(), head_bytes), tally, rooms, room);
+  const Padded shape = packer.put_fields(key.from(head_bytes));
+  out.end_at(packer.finish(shape));
+  return shape;
+}
+
+[[gnu::always_inline]] inline void pack_inlined(const Model& model, Padded key, size_t head_bytes,
+                                                ByteBuffer& out) {
+  Rooms rooms;
+  pack_with(model, key, head_bytes, nullptr, rooms, out);
+}
+
+}  // namespace
+
+std::string tally_tail(const Model& model, Padded key, size_t head_bytes, Tally& tally, ByteBuffer& out) {
+  Rooms rooms;
+  return std::string(pack_with(model, key, head_bytes, &tally, rooms, out));
+}
+
+void tally_shape(const Model& model, std::string_view shape, Tally& tally) {
+  Rooms::Room room;
+  put_steps(model, shape, Writer(room.data(), &tally));
+}
+
+void pack_tail(const Model& model, Padded key, size_t head_bytes, ByteBuffer& out) {
+  run_fastest<pack_inlined>(model, key, head_bytes, out);
+}
+
+}  // namespace prefixsort::tails
