@@ -144,6 +144,7 @@ class BlockDecoder {
   std::string_view body() const { return {body_.data(), body_.size() - kStepBytes}; }
   void make_first() { entry_.lcp = 0; }
   void skip_rest() { numbers_ = {}; }
+  void forget_key() { entry_ = {}; }
 
  private:
   static constexpr size_t kStepBytes = kPaddingBytes;

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "format/codec.h"
+#include "format/indexed_cursor.h"
 #include "format/key_block.h"
 #include "format/medium.h"
 #include "format/signposts.h"
@@ -33,17 +34,23 @@ struct KeyFileOptions {
   size_t block_bytes = 64 << 10;  // front-coded; a block also ends at 16 times this in whole distinct keys
   bool start_sync = false;        // write back while writing, because a sync will follow
   size_t signpost_bytes = 0;      // for a run, which has no other records; 3 MiB at most
+  bool tiny = false;  // version 5 with blocks and pages of a few entries, so that small tests have many
 };
 
 class KeyFileWriter {
  public:
-  KeyFileWriter(File file, KeyFileOptions options) : KeyFileWriter(medium_of(std::move(file)), options) {}
-  KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options);
+  // With a model, even the empty one, the file has version 5 and holds the model, and `codec` packs the
+  // blocks that the model does not. Without, it has the quick blocks of a run.
+  KeyFileWriter(File file, KeyFileOptions options, std::shared_ptr<const KeyModel> model = nullptr)
+      : KeyFileWriter(medium_of(std::move(file)), options, std::move(model)) {}
+  KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options,
+                std::shared_ptr<const KeyModel> model = nullptr);
   ~KeyFileWriter();
   // Keys must be strictly increasing, with exact LCPs. `Text` is `Padded` if they are.
   template <typename Text = std::string_view>
   [[gnu::always_inline]] void add(const Entry& entry) {
     invariant(entry.lcp <= entry.key.size() && entry.key.size() <= kMaxKeyBytes, "a key is well formed");
+    if (is_indexed_) return add_indexed(entry);
     // A huge key starts a block, so that the index says where in the key space its bytes are.
     constexpr size_t kHugeBytes = 64 << 10;
     if (entry.key.size() - entry.lcp > kHugeBytes && !block_.is_empty()) [[unlikely]]
@@ -64,9 +71,11 @@ class KeyFileWriter {
   void finish_tight(uint64_t keys, const TextModel& model);
 
  private:
+  void add_indexed(const Entry& entry);
   void start_block(const Entry& first);
   void end_block();
 
+  bool is_indexed_;
   BlockEncoder block_;
   struct State;
   std::unique_ptr<State> state_;
@@ -83,8 +92,7 @@ struct BlockSize {
   uint32_t rest_bytes = 0;
 };
 
-// An open key file. Thread-safe. It holds 8 bytes for each 1,024 blocks, and 32 KiB more once it
-// is searched often, and a run its signposts. Damage throws kCorrupt.
+// An open key file of any version. Thread-safe. Damage throws kCorrupt.
 class KeyFile {
  public:
   explicit KeyFile(File file) : KeyFile(medium_of(std::move(file))) {}
@@ -95,6 +103,18 @@ class KeyFile {
   uint64_t bytes() const;
   uint64_t keys() const;
   uint64_t blocks() const;
+  uint64_t records(Section section) const;
+  std::string record(Section section, uint64_t number) const;
+  // Checks every byte of the file against a checksum, without unpacking.
+  void check() const;
+
+  // Whether it has version 5.
+  bool is_indexed() const;
+  const BlockIndex& index() const;
+  // The empty model for older versions.
+  const std::shared_ptr<const KeyModel>& key_model() const;
+
+  // The rest is only for versions 1 to 4 (legacy/slotted_blocks.cpp).
   std::string first_key(uint64_t block) const;
   // A start of the first key that is above all keys before the block. A run seldom reads anything for it.
   std::string signpost(uint64_t block) const;
@@ -110,10 +130,6 @@ class KeyFile {
   std::string_view view_block(uint64_t block, std::string& buffer) const;
   // Likewise, but appends it, and packed, for a BlockCursor on another machine.
   void read_block(uint64_t block, std::string& out) const;
-  uint64_t records(Section section) const;
-  std::string record(Section section, uint64_t number) const;
-  // Checks every byte of the file against a checksum, without unpacking.
-  void check() const;
   // Of a run's blocks, as its writer noted it. 0 up to release 0.6.0, and for other files.
   uint64_t run_digest() const;
 
@@ -124,10 +140,13 @@ class KeyFile {
  private:
   friend class BlockReader;
   struct State;
+  struct Slotted;
+  Slotted& slotted() const;
+
   std::unique_ptr<State> state_;
 };
 
-// Reads blocks of a file, which must outlive it, in ascending order.
+// Reads blocks of a file of version 1 to 4, which must outlive it, in ascending order.
 class BlockReader {
  public:
   explicit BlockReader(const KeyFile& file) : file_(&file), span_{0, file.blocks()} {}
@@ -164,25 +183,38 @@ class KeyFileCursor {
   bool seek(KeyBound from);
 
   [[gnu::always_inline]] bool next() {
-    if (from_.has_value()) [[unlikely]]
-      return seek_from();
+    if (is_idle_) [[unlikely]]
+      return start();
     if (!step()) return false;
-    return !to_.has_value() || !to_->is_reached_by(entry()) || stop();
+    return !to_.has_value() || !to_->is_reached_by(entry()) || arrive(false);
   }
-  const Entry& entry() const { return decoder_.entry(); }
-  uint64_t ordinal() const { return decoder_.ordinal(); }  // of the entry's first repeat
+  const Entry& entry() const { return indexed_ ? indexed_->entry() : decoder_.entry(); }
+  // Of the entry's first repeat.
+  uint64_t ordinal() const { return indexed_ ? indexed_->ordinal() : decoder_.ordinal(); }
+
+  // These move either way, at any time, in place of a `next`. The entry's LCP is then 0. They ignore `from`.
+  bool seek_key(
+      std::string_view key);         // to the first that is not below it, which must not be the entry's own
+  bool seek_ordinal(uint64_t goal);  // to the entry that has it among its repeats
+  // Only version 5 has positions (index_page.h). Each call decodes the block up to the entry.
+  bool seek_position(uint64_t goal);
+  uint64_t position();
 
  private:
-  [[gnu::always_inline]] bool step() { return decoder_.next() || load_block(); }
-  bool seek_from();
+  [[gnu::always_inline]] bool step() { return decoder_.next() || (indexed_ ? step_indexed() : load_block()); }
+  bool step_indexed();
+  bool start();
+  bool arrive(bool found);
+  void go_before(uint64_t block);
   bool load_block();
-  bool stop();
 
   BlockReader blocks_;
-  std::optional<KeyBound> from_;  // until the first `next()`
+  std::optional<std::string> from_;  // until it first moves
   std::optional<KeyBound> to_;
   BlockSpan from_among_;
+  bool is_idle_ = false;  // it has not started, or has ended
   uint64_t next_block_ = 0;
+  std::unique_ptr<IndexedCursor> indexed_;
   BlockDecoder decoder_;
 };
 

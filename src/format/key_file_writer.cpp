@@ -1,6 +1,7 @@
 // The format is drawn in key_file_layout.h.
 
 #include "base/error.h"
+#include "format/indexed_writer.h"
 #include "format/key_file.h"
 #include "format/key_file_layout.h"
 #include "format/text_model.h"
@@ -36,6 +37,7 @@ struct KeyFileWriter::State {
   uint32_t features = 0;
   uint64_t blocks_digest = 0;
   Signposts signposts{options.signpost_bytes};
+  std::unique_ptr<IndexedWriter> indexed;
 
   uint64_t offset() const { return written_bytes + pending.size(); }
 
@@ -60,8 +62,21 @@ struct KeyFileWriter::State {
     slot.checksum = checksum_of(slot, list_number, list.slots++);
     list.page += bytes_of(slot);
     if (list.slots % kSlotsPerPage == 0) end_page(list);
+    write_if_due();
+  }
+
+  void write_if_due() {
     // Aligned writes get large pages in the kernel's cache, which are cheaper to fill and to read.
     if (pending.size() >= kWriteBytes) write_pending(pending.size() / kWriteBytes * kWriteBytes);
+  }
+
+  void add_record(size_t list, std::string_view record) {
+    invariant(record.size() <= kMaxRecordBytes, "a record fits its format");
+    const Slot slot{.offset = offset(),
+                    .bytes = static_cast<uint32_t>(record.size()),
+                    .content_checksum = checksum(record)};
+    pending += record;
+    add_slot(list, slot);
   }
 
   Slot block_slot(uint64_t first_ordinal, std::string_view first_key) const {
@@ -100,7 +115,8 @@ struct KeyFileWriter::State {
   }
 
   void finish(uint64_t keys) {
-    Footer footer{.keys = keys, .version = kPlainVersion + features, .magic = kMagic};
+    Footer footer{
+        .keys = keys, .version = indexed ? kIndexedVersion : kPlainVersion + features, .magic = kMagic};
     std::string directory;
     for (size_t number = 0; number < kLists; ++number) {
       List& list = lists[number];
@@ -115,10 +131,25 @@ struct KeyFileWriter::State {
   }
 };
 
-KeyFileWriter::KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options)
-    : block_(options.block_bytes), state_(new State{std::move(medium), options}) {}
+KeyFileWriter::KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options,
+                             std::shared_ptr<const KeyModel> model)
+    : is_indexed_(model != nullptr),
+      block_(is_indexed_ ? 0 : options.block_bytes),
+      state_(new State{std::move(medium), options}) {
+  if (is_indexed_)
+    state_->indexed = std::make_unique<IndexedWriter>(std::move(model), options.codec, options.tiny);
+}
 
 KeyFileWriter::~KeyFileWriter() = default;
+
+void KeyFileWriter::add_indexed(const Entry& entry) {
+  IndexedWriter& keys = *state_->indexed;
+  if (keys.ends_block_before(entry)) [[unlikely]] {
+    keys.end_block(state_->offset(), state_->pending);
+    state_->write_if_due();
+  }
+  keys.add(entry);
+}
 
 void KeyFileWriter::start_block(const Entry& first) {
   if (state_->options.signpost_bytes > 0) state_->signposts.add(state_->lists[kBlockList].slots, first);
@@ -127,15 +158,17 @@ void KeyFileWriter::start_block(const Entry& first) {
 void KeyFileWriter::end_block() { state_->add_block(block_); }
 
 void KeyFileWriter::add_record(Section section, std::string_view record) {
-  invariant(record.size() <= kMaxRecordBytes, "a record fits its format");
-  const Slot slot{.offset = state_->offset(),
-                  .bytes = static_cast<uint32_t>(record.size()),
-                  .content_checksum = checksum(record)};
-  state_->pending += record;
-  state_->add_slot(list_of(section), slot);
+  state_->add_record(list_of(section), record);
 }
 
 void KeyFileWriter::finish() {
+  if (const auto& keys = state_->indexed) {
+    const std::string top = keys->finish(state_->offset(), state_->pending);
+    state_->add_record(kBlockList, keys->model().stored());
+    for (size_t at = 0; at < top.size(); at += kMaxRecordBytes)
+      state_->add_record(kBlockList, std::string_view(top).substr(at, kMaxRecordBytes));
+    return state_->finish(keys->keys());
+  }
   if (!block_.is_empty()) end_block();
   if (state_->options.signpost_bytes > 0) {
     state_->signposts.bypasses_cache = state_->medium->bypasses_cache();
@@ -159,6 +192,8 @@ void KeyFileWriter::finish_tight(uint64_t keys, const TextModel& model) {
   state_->finish(keys);
 }
 
-uint64_t KeyFileWriter::front_coded_bytes() const { return state_->front_coded_bytes; }
+uint64_t KeyFileWriter::front_coded_bytes() const {
+  return is_indexed_ ? state_->indexed->front_coded_bytes() : state_->front_coded_bytes;
+}
 
 }  // namespace prefixsort

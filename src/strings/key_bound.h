@@ -24,6 +24,8 @@ class KeyBound {
     shared_bytes_ = common_prefix(entry.key, key_, shared_bytes_);
     return byte_or_end(entry.key, shared_bytes_) >= byte_or_end(key_, shared_bytes_);
   }
+  // For a cursor that has been moved.
+  void restart() { shared_bytes_ = 0; }
 
  private:
   std::string key_;

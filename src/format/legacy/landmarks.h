@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "format/key_file.h"
+#include "format/signposts.h"
 
 namespace prefixsort {
 

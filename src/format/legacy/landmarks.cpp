@@ -1,4 +1,4 @@
-#include "format/key_file_landmarks.h"
+#include "format/legacy/landmarks.h"
 
 #include <utility>
 

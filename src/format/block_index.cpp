@@ -1,0 +1,182 @@
+#include "format/block_index.h"
+
+#include <list>
+#include <map>
+#include <mutex>
+#include <ranges>
+
+#include "format/block.h"
+#include "format/record_file.h"
+
+namespace prefixsort {
+
+using namespace key_file_layout;
+
+namespace {
+
+// Drops the least recently used page first.
+class PageCache {
+ public:
+  using Name = std::pair<const BlockIndex*, uint64_t>;
+  using Page = std::shared_ptr<const IndexPage>;
+
+  static PageCache& shared() {
+    static auto* const cache = new PageCache;  // threads may outlive the statics
+    return *cache;
+  }
+
+  Page find(Name name) {
+    const std::lock_guard lock(mutex_);
+    const auto found = places_.find(name);
+    if (found == places_.end()) return nullptr;
+    pages_.splice(pages_.begin(), pages_, found->second);
+    return found->second->second;
+  }
+
+  void add(Name name, const Page& page) {
+    const std::lock_guard lock(mutex_);
+    if (places_.contains(name)) return;
+    places_[name] = pages_.emplace(pages_.begin(), name, page);
+    bytes_ += page->memory_bytes() + kOverheadBytes;
+    while (bytes_ > most_index_cache_bytes) drop(places_.find(pages_.back().first));
+  }
+
+  void forget(const BlockIndex* index) {
+    const std::lock_guard lock(mutex_);
+    for (auto at = places_.lower_bound({index, 0}); at != places_.end() && at->first.first == index;)
+      drop(at++);
+  }
+
+ private:
+  using Pages = std::list<std::pair<Name, Page>>;
+  using Places = std::map<Name, Pages::iterator>;
+  static constexpr size_t kOverheadBytes = 256;
+
+  void drop(Places::iterator place) {
+    bytes_ -= place->second->second->memory_bytes() + kOverheadBytes;
+    pages_.erase(place->second);
+    places_.erase(place);
+  }
+
+  std::mutex mutex_;
+  Pages pages_;
+  Places places_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace
+
+uint64_t BlockIndex::digest_with(std::string_view block, uint64_t digest) {
+  return checksum(block.substr(0, sizeof(uint64_t)), digest);  // which has the block's own checksum
+}
+
+BlockIndex::BlockIndex(const RecordFile& file) : file_(file) {
+  std::string coded;
+  for (uint64_t number = kModelRecord + 1; number < file.footer().slots[kBlockList]; ++number)
+    coded += file.record(kBlockList, number);
+  ByteReader fields(coded);
+  head_ = take_record<Head>(fields);
+  top_ = IndexPage(std::string(fields.rest()), {});
+}
+
+BlockIndex::~BlockIndex() { PageCache::shared().forget(this); }
+
+std::shared_ptr<const IndexPage> BlockIndex::read_page(const IndexEntry& entry) const {
+  const std::string stored = file_.read(entry.offset, std::min(entry.bytes, kMaxRecordBytes));
+  ByteReader fields(stored);
+  const auto sum = take_record<uint64_t>(fields);
+  if (sum != checksum(fields.rest(), entry.offset)) file_.fail_damaged("its index fails its checksum");
+  return std::make_shared<const IndexPage>(std::string(fields.rest()), entry.start());
+}
+
+std::shared_ptr<const IndexPage> BlockIndex::cached_page(const IndexEntry& entry) const {
+  auto page = PageCache::shared().find({this, entry.offset});
+  if (!page) PageCache::shared().add({this, entry.offset}, page = read_page(entry));
+  return page;
+}
+
+uint64_t BlockIndex::check() const {
+  uint64_t bytes = 0;
+  uint64_t digest = 0;
+  for (IndexEntry page; top_.advance(page);) bytes += page.bytes;
+  for (StoredBlockCursor blocks(*this); blocks.next(); bytes += blocks.entry().bytes)
+    digest = digest_with(blocks.read(), digest);
+  if (digest != head_.digest) file_.fail_damaged("it holds a block of another file");
+  return bytes;
+}
+
+bool StoredBlockCursor::next() {
+  scanned_bytes_ += block_.bytes;
+  while (!page_ || !page_->advance(block_)) {
+    if (!index_->top().advance(top_)) return false;
+    page_ = index_->read_page(top_);  // a scan must not push the pages of look-ups out of the cache
+    page_offset_ = top_.offset;
+    block_ = top_.start();
+  }
+  return true;
+}
+
+void StoredBlockCursor::open_page() {
+  if (!page_ || page_offset_ != top_.offset) page_ = index_->cached_page(top_);
+  page_offset_ = top_.offset;
+  scanned_bytes_ = 0;
+}
+
+bool StoredBlockCursor::seek_key(std::string_view key) {
+  if (index_->head().blocks == 0) return false;
+  index_->top().find(key, top_);
+  open_page();
+  page_->find(key, block_);
+  if (block_.separator <= key) [[likely]]
+    return true;
+  // The top level has only a start of this page's separator, and the key lies in an earlier page.
+  const auto ordinals = std::views::iota(uint64_t{1}, std::max<uint64_t>(top_.ordinal, 1));
+  const auto above = std::ranges::partition_point(
+      ordinals, [&](uint64_t ordinal) { return seek_ordinal(ordinal) && block_.separator <= key; });
+  return seek_ordinal(static_cast<uint64_t>(above - ordinals.begin()));
+}
+
+void StoredBlockCursor::seek(uint64_t IndexEntry::* measure, uint64_t goal) {
+  index_->top().find(measure, goal, top_);
+  open_page();
+  page_->find(measure, goal, block_);
+}
+
+bool StoredBlockCursor::seek_ordinal(uint64_t ordinal) {
+  if (ordinal >= index_->file().footer().keys) return false;
+  if (ordinal < block_.ordinal || ordinal >= block_.ordinal + block_.keys)
+    seek(&IndexEntry::ordinal, ordinal);
+  return true;
+}
+
+bool StoredBlockCursor::seek_position(uint64_t position) {
+  if (position >= index_->head().text_bytes) return false;
+  seek(&IndexEntry::position, position);
+  return true;
+}
+
+std::string_view StoredBlockCursor::read() {
+  constexpr uint64_t kMostAheadBytes = 128 << 10;
+  const RecordFile& file = index_->file();
+  const uint64_t end = block_.offset + block_.bytes;
+  if (block_.bytes > kMostBlockBytes || block_.offset > top_.offset || end > top_.offset)
+    file.fail_damaged("its index does not parse");
+  if (block_.offset < buffer_offset_ || end > buffer_end_) {
+    // A page lies after its blocks.
+    const size_t bytes = block_.bytes + std::min({2 * scanned_bytes_, kMostAheadBytes, top_.offset - end});
+    if (buffer_.size() < bytes) buffer_ = std::string(bytes + 4096, '\0');
+    buffer_end_ = 0;
+    file.medium().read_at(block_.offset, buffer_.data(), bytes);
+    buffer_offset_ = block_.offset;
+    buffer_end_ = block_.offset + bytes;
+  }
+  const std::string_view stored(buffer_.data() + (block_.offset - buffer_offset_), block_.bytes);
+  try {
+    if (verify_block(stored, block_.ordinal) != stored.size()) fail(Fault::kCorrupt, "it has the wrong size");
+  } catch (const Error& error) {
+    file.fail_damaged(fmt::format("the block at {}: {}", block_.offset, error.what()));
+  }
+  return stored;
+}
+
+}  // namespace prefixsort

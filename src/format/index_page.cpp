@@ -1,0 +1,80 @@
+// An index entry, all in varints:
+//
+//   LCP with the separator before | sized rest of the separator | keys | bytes of text |
+//   2 x stored bytes, plus 1 if a gap follows | gap since the end of the one before, unless it is 0
+
+#include "format/index_page.h"
+
+#include <utility>
+
+#include "base/varint.h"
+#include "strings/entry.h"
+#include "strings/lcp.h"
+
+namespace prefixsort {
+
+void append_index_entry(const IndexEntry& before, const IndexEntry& entry, std::string& page) {
+  const size_t lcp = common_prefix(before.separator, entry.separator);
+  const uint64_t gap = entry.offset - (before.offset + before.bytes);
+  append_varint(page, lcp);
+  append_varint(page, entry.separator.size() - lcp);
+  page.append(entry.separator, lcp);
+  append_varint(page, entry.keys);
+  append_varint(page, entry.text_bytes);
+  append_varint(page, (2 * entry.bytes) + (gap == 0 ? 0 : 1));
+  if (gap != 0) append_varint(page, gap);
+}
+
+IndexPage::IndexPage(std::string coded, IndexEntry start)
+    : coded_(std::move(coded)), memory_bytes_(sizeof(IndexPage) + coded_.capacity()) {
+  constexpr size_t kRestartBytes = 384;
+  for (IndexEntry entry = std::move(start); advance(entry);) {
+    // Long separators are copied more seldom, so that the copies stay smaller than the page.
+    if (restarts_.empty() ||
+        entry.next - restarts_.back().next >= kRestartBytes + (2 * entry.separator.size()))
+      memory_bytes_ += sizeof entry + restarts_.emplace_back(entry).separator.capacity();
+  }
+  restarts_.shrink_to_fit();
+}
+
+bool IndexPage::advance(IndexEntry& entry) const {
+  ByteReader fields(std::string_view(coded_).substr(entry.next));
+  if (fields.done()) return false;
+  const uint64_t lcp = fields.varint();
+  const std::string_view rest = fields.sized();
+  if (lcp > entry.separator.size() || lcp + rest.size() > kMaxKeyBytes)
+    fail(Fault::kCorrupt, "an index does not parse");
+  entry.separator.erase(lcp).append(rest);
+  entry.ordinal += std::exchange(entry.keys, fields.varint());
+  entry.position += std::exchange(entry.text_bytes, fields.varint());
+  const uint64_t tagged = fields.varint();
+  entry.offset += std::exchange(entry.bytes, tagged / 2) + (tagged % 2 == 0 ? 0 : fields.varint());
+  entry.next = coded_.size() - fields.rest().size();
+  return true;
+}
+
+void IndexPage::find(std::string_view key, IndexEntry& entry) const {
+  if (restarts_.empty()) fail(Fault::kCorrupt, "an index is empty");
+  entry =
+      std::ranges::upper_bound(restarts_.begin() + 1, restarts_.end(), key, {}, &IndexEntry::separator)[-1];
+  for (size_t shared = common_prefix(entry.separator, key); entry.next < coded_.size(); advance(entry)) {
+    ByteReader fields(std::string_view(coded_).substr(entry.next));
+    const uint64_t lcp = fields.varint();
+    if (lcp > shared) {  // it differs from the key where this one does
+      if (byte_or_end(entry.separator, shared) > byte_or_end(key, shared)) return;
+      continue;
+    }
+    const std::string_view rest = fields.sized();
+    shared = lcp + common_prefix(rest, key.substr(lcp));
+    if (byte_or_end(rest, shared - lcp) > byte_or_end(key, shared)) return;
+  }
+}
+
+void IndexPage::find(uint64_t IndexEntry::* measure, uint64_t goal, IndexEntry& entry) const {
+  if (restarts_.empty()) fail(Fault::kCorrupt, "an index is empty");
+  const auto length = measure == &IndexEntry::ordinal ? &IndexEntry::keys : &IndexEntry::text_bytes;
+  entry = std::ranges::upper_bound(restarts_.begin() + 1, restarts_.end(), goal, {}, measure)[-1];
+  while (entry.*measure + entry.*length <= goal && advance(entry)) continue;
+}
+
+}  // namespace prefixsort

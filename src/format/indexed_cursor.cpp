@@ -1,0 +1,72 @@
+#include "format/indexed_cursor.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace prefixsort {
+
+void IndexedCursor::load() {
+  const IndexEntry& block = blocks_.entry();
+  ordinal_ = block.ordinal;
+  if (loaded_offset_ == block.offset) return;
+  loaded_offset_ = UINT64_MAX;
+  keys_.load(blocks_.read(), block.separator);
+  loaded_offset_ = block.offset;
+}
+
+bool IndexedCursor::next_block() {
+  if (!blocks_.next()) return false;
+  load();
+  return true;
+}
+
+bool IndexedCursor::seek_key(std::string_view key) {
+  if (!blocks_.seek_key(key)) return false;
+  load();
+  if (!keys_.seek(key)) return next_block();
+  ordinal_ += keys_.keys_before(keys_.number());
+  return true;
+}
+
+bool IndexedCursor::seek_ordinal(uint64_t ordinal) {
+  if (!blocks_.seek_ordinal(ordinal)) return false;
+  load();
+  size_t number = ordinal - ordinal_;
+  if (blocks_.entry().keys != keys_.entries()) {
+    const auto later = std::views::iota(size_t{1}, keys_.entries());
+    const auto keys_before = [&](size_t at) { return keys_.keys_before(at); };
+    number = static_cast<size_t>(std::ranges::upper_bound(later, number, {}, keys_before) - later.begin());
+  }
+  keys_.move_to(number);
+  ordinal_ += keys_.keys_before(number);
+  return true;
+}
+
+bool IndexedCursor::seek_position(uint64_t position) {
+  if (!blocks_.seek_position(position)) return false;
+  load();
+  keys_.move_to(0);
+  for (uint64_t end = blocks_.entry().position + text_bytes(); end <= position; end += text_bytes())
+    if (!next()) return false;
+  return true;
+}
+
+uint64_t IndexedCursor::position() {
+  const size_t number = keys_.number();
+  uint64_t position = blocks_.entry().position;
+  if (number == 0) return position;
+  const bool is_first = entry().lcp == 0;
+  for (keys_.move_to(0); keys_.number() < number; keys_.next()) position += text_bytes();
+  if (is_first) make_first();
+  return position;
+}
+
+bool StretchCursor::next_block() {
+  if (rest_.empty()) return false;
+  const size_t bytes = verify_block(rest_, end_);
+  keys_.load(rest_, keys_.entries() == 0 ? separator_ : entry().key);
+  rest_.remove_prefix(bytes);
+  return true;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,198 @@
+#include "format/key_file.h"
+#include "format/reverse_cursor.h"
+#include "strings/test_keys.h"
+
+namespace prefixsort {
+namespace {
+
+struct Stored {
+  std::string bytes;
+  size_t reads = 0;
+};
+
+class MemoryMedium : public Medium {
+ public:
+  explicit MemoryMedium(Stored& stored) : stored_(stored) {}
+  const Path& path() const override { return path_; }
+  uint64_t size() const override { return stored_.bytes.size(); }
+  void read_at(uint64_t offset, char* out, size_t bytes) const override {
+    if (offset + bytes > size()) fail(Fault::kCorrupt, "past the end");
+    ++stored_.reads;
+    stored_.bytes.copy(out, bytes, offset);
+  }
+  void append(std::string_view bytes) override { stored_.bytes += bytes; }
+
+ private:
+  Stored& stored_;
+  Path path_ = "memory";
+};
+
+KeyFile open(Stored& stored) { return KeyFile(std::make_unique<MemoryMedium>(stored)); }
+
+Stored write(const KeyCounts& counts, KeyFileOptions options,
+             std::shared_ptr<const KeyModel> model = KeyModel::none()) {
+  Stored stored;
+  KeyFileWriter writer(std::make_unique<MemoryMedium>(stored), options, std::move(model));
+  for (size_t number = 0; const Entry& entry : entries_of(counts)) {
+    writer.add(entry);
+    if (++number % 1000 == 20) writer.add_record(Section::kOrder, "between blocks");
+  }
+  writer.finish();
+  return stored;
+}
+
+std::shared_ptr<const KeyModel> train(const KeyCounts& counts) {
+  KeySample sample;
+  for (const Entry& entry : entries_of(counts)) sample.add(entry);
+  return std::make_shared<const KeyModel>(KeyModel::train(sample, 8 << 10));
+}
+
+KeyCounts numbers(size_t count, const std::string& prefix = "") {
+  KeyCounts counts;
+  for (std::mt19937_64 random(count); counts.size() < count;) counts[prefix + std::to_string(random())] = 1;
+  return counts;
+}
+
+void expect_seeks(const KeyFile& file, const KeyCounts& counts, size_t seeks) {
+  const std::vector<Entry> entries = entries_of(counts);
+  std::vector<Totals> before(1);
+  for (const Entry& entry : entries) before.emplace_back(Totals(before.back())).add(entry.key, entry.count);
+  std::mt19937_64 random(seeks);
+  KeyFileCursor cursor(file);
+  while (seeks-- > 0) {
+    size_t at = 0;
+    bool found = false;
+    if (const size_t way = random() % (file.is_indexed() ? 3 : 2); way == 0) {
+      std::string key(entries.empty() ? "" : entries[random() % entries.size()].key);
+      if (random() % 2 == 0) key.resize(random() % (key.size() + 2), '\xff');
+      at = std::ranges::lower_bound(entries, key, {}, &Entry::key) - entries.begin();
+      found = cursor.seek_key(key);
+    } else {
+      const auto measure = way == 1 ? &Totals::keys : &Totals::bytes;
+      const uint64_t goal = before[random() % before.size()].*measure + (random() % 3) - 1;
+      at = std::ranges::upper_bound(before, goal, {}, measure) - before.begin() - 1;
+      found = way == 1 ? cursor.seek_ordinal(goal) : cursor.seek_position(goal);
+    }
+    for (size_t step = 0; step < 5; ++step, ++at, found = cursor.next()) {
+      ASSERT_EQ(found, at < entries.size());
+      if (!found) continue;
+      if (file.is_indexed() && random() % 2 == 0) ASSERT_EQ(cursor.position(), before[at].bytes);
+      ASSERT_TRUE(cursor.entry().key == entries[at].key);
+      ASSERT_EQ(cursor.entry().lcp, step == 0 ? 0 : entries[at].lcp);
+      ASSERT_EQ(cursor.ordinal(), before[at].keys);
+    }
+  }
+  const size_t first = random() % (1 + (entries.size() / 4));
+  ReverseCursor reverse(std::move(cursor), before[first].keys, file.keys());
+  for (size_t at = entries.size(); at-- > first;) {
+    ASSERT_TRUE(reverse.next() && reverse.entry().key == entries[at].key);
+    ASSERT_EQ(reverse.ordinal(), before[at].keys);
+  }
+  ASSERT_FALSE(reverse.next());
+}
+
+TEST(IndexedFile, SeeksAndScansBothWaysAsOldVersionsDo) {
+  for (size_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    KeyCounts counts = count_keys(awkward_keys(seed, seed * seed));
+    if (seed % 7 == 1) counts["a"] = uint64_t{5} << 32;
+    const auto model = seed % 10 == 9 ? train(counts) : KeyModel::none();
+    Stored stored =
+        write(counts, {.block_bytes = 200, .tiny = seed % 3 > 0}, seed % 5 == 3 ? nullptr : model);
+    const KeyFile file = open(stored);
+    file.check();
+    EXPECT_EQ(file.key_model()->stored(), model->stored());
+    expect_entries(KeyFileCursor(file), counts);
+    expect_entries(KeyFileCursor(file, "\1", "b"), {counts.lower_bound("\1"), counts.lower_bound("b")});
+    expect_seeks(file, counts, 200);
+  }
+}
+
+TEST(IndexedFile, ALookUpReadsABlockAndAScanReadsAhead) {
+  const KeyCounts counts = numbers(400'000);
+  Stored stored = write(counts, {}, train(numbers(5000)));
+  const KeyFile file = open(stored);
+  file.key_model();
+  const auto reads_of = [&](const auto& action) {
+    stored.reads = 0;
+    action();
+    return stored.reads;
+  };
+  const auto look_up = [&] { EXPECT_TRUE(KeyFileCursor(file, counts.lower_bound("5")->first).next()); };
+  EXPECT_EQ(reads_of(look_up), 2U);
+  EXPECT_EQ(reads_of(look_up), 1U);
+  EXPECT_LT(reads_of([&] { expect_entries(KeyFileCursor(file), counts); }), 10 + (stored.bytes.size() >> 16));
+  expect_seeks(file, counts, 2000);
+}
+
+TEST(IndexedFile, LongPrefixesLeaveTheTopLevelSmall) {
+  for (const size_t stem_bytes : {size_t{4096}, kMaxKeyBytes - 20}) {
+    for (const size_t stems : {1, 8}) {
+      KeyCounts counts;
+      for (size_t stem = 0; stem < stems; ++stem)
+        counts.merge(numbers((stem_bytes == 4096 ? 4000 : 24) / stems,
+                             std::string(stem_bytes, static_cast<char>('a' + stem))));
+      Stored stored = write(counts, {.codec = Codec::kNone});
+      const KeyFile file = open(stored);
+      EXPECT_LT(stored.bytes.size(), ((2 * stems + 1) * stem_bytes) + (30 * counts.size()) + 2000);
+      EXPECT_LT(file.index().top().memory_bytes(), (2 * stem_bytes) + 2000);
+      expect_seeks(file, counts, 40);
+    }
+  }
+}
+
+TEST(IndexedFile, StoredBlocksReadElsewhereButOnlyInTheirOrder) {
+  const KeyCounts counts = count_keys(awkward_keys(4, 500));
+  Stored stored = write(counts, {.tiny = true}, train(counts));
+  const KeyFile file = open(stored);
+  StoredBlockCursor blocks(file.index());
+  ASSERT_TRUE(blocks.seek_ordinal(250));
+  const IndexEntry first = blocks.entry();
+  std::string sent(blocks.read());
+  while (blocks.next()) sent += blocks.read();
+  const auto cursor = [&] { return StretchCursor(file.key_model(), first.separator, first.ordinal, sent); };
+  expect_entries(cursor(), {counts.lower_bound(first.separator), counts.end()});
+  sent.erase(0, first.bytes);
+  EXPECT_THROW(cursor().next(), Error);
+}
+
+bool is_refused(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    return error.fault() == Fault::kCorrupt;
+  }
+  return false;
+}
+
+TEST(IndexedFile, NoticesAnyChangedByteAndAnyCut) {
+  const KeyCounts counts = count_keys(awkward_keys(3, 100));
+  const Stored sound = write(counts, {.tiny = true});
+  for (size_t at = 0; at < sound.bytes.size(); ++at) {
+    SCOPED_TRACE(at);
+    Stored stored = sound;
+    stored.bytes[at] = static_cast<char>(stored.bytes[at] ^ (1 << (at % 8)));
+    ASSERT_TRUE(is_refused([&] { open(stored).check(); }));
+    is_refused([&] { expect_entries(KeyFileCursor(open(stored)), counts); });  // or it is right
+    stored.bytes.resize(at);
+    ASSERT_TRUE(is_refused([&] { open(stored).check(); }));
+  }
+}
+
+TEST(IndexedFile, NoticesASoundBlockInTheWrongPlace) {
+  const auto write_letters = [](char last) {
+    KeyCounts counts;
+    for (char letter = 'a'; letter < 'j'; ++letter) counts[{letter, last}] = 1;
+    return write(counts, {.codec = Codec::kNone, .tiny = true});
+  };
+  Stored stored = write_letters('1');
+  const KeyFile file = open(stored);
+  const size_t bytes = size_of_block(stored.bytes);
+  stored.bytes.replace(0, bytes, write_letters('2').bytes, 0, bytes);
+  EXPECT_TRUE(is_refused([&] { file.check(); }));
+  stored.bytes.replace(bytes, bytes, write_letters('1').bytes, 0, bytes);
+  EXPECT_TRUE(is_refused([&] { KeyFileCursor(file, "e").next(); }));
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,66 @@
+// The keys of a file of version 5. Blocks (block_builder.cpp) and pages have no slots: the index finds them.
+//
+//   page       checksum:8 | an entry (index_page.cpp) for each block since the page before
+//   top level  model's id:8 | bytes of text:8 | blocks:8 | digest of the blocks:8 | an entry for each page
+//
+// A block's first key is coded against its separator, and a page's first entry against the page's entry in
+// the top level, so a prefix that many blocks share is stored once at each level. The first separator is
+// empty. A block's checksum is seeded with its first ordinal, and a page's with its offset.
+
+#include "format/indexed_writer.h"
+
+#include <utility>
+
+#include "format/fixed_record.h"
+#include "strings/lcp.h"
+
+namespace prefixsort {
+
+void IndexedWriter::end_block(uint64_t offset, std::string& out) {
+  invariant(block_.keys >= builder_.entries(), "a key occurs at least once");
+  const size_t start = out.size();
+  builder_.finish(out, block_.ordinal);
+  block_.offset = offset;
+  block_.bytes = out.size() - start;
+  head_.digest = BlockIndex::digest_with(std::string_view(out).substr(start), head_.digest);
+  ++head_.blocks;
+  if (coded_page_.empty()) start_page();
+  append_index_entry(last_block_, block_, coded_page_);
+  last_block_ = block_;
+  block_.ordinal += std::exchange(block_.keys, 0);
+  block_.position += std::exchange(block_.text_bytes, 0);
+  if (coded_page_.size() >= (tiny_ ? 40 : 4000)) end_page(offset + block_.bytes, out);
+}
+
+// The top level stays in memory, so it has room for one longest key and a little for each page. A separator
+// that needs more is cut short there, and its page has the rest.
+void IndexedWriter::start_page() {
+  constexpr size_t kLeastBytes = 32;
+  const size_t room = tiny_ ? 0 : kMaxKeyBytes + (block_.offset / 4096);
+  const size_t new_bytes = kLeastBytes + room - std::min(room, coded_top_.size());
+  page_ = block_.start();
+  page_.separator =
+      block_.separator.substr(0, common_prefix(last_page_.separator, block_.separator) + new_bytes);
+  last_block_ = page_.start();
+}
+
+void IndexedWriter::end_page(uint64_t offset, std::string& out) {
+  out.append(bytes_of(checksum(coded_page_, offset))).append(coded_page_);
+  page_.offset = offset;
+  page_.bytes = sizeof(uint64_t) + coded_page_.size();
+  page_.keys = block_.ordinal - page_.ordinal;
+  page_.text_bytes = block_.position - page_.position;
+  append_index_entry(last_page_, page_, coded_top_);
+  last_page_ = page_;
+  coded_page_.clear();
+}
+
+std::string IndexedWriter::finish(uint64_t offset, std::string& out) {
+  const size_t start = out.size();
+  if (!builder_.empty()) end_block(offset, out);
+  if (!coded_page_.empty()) end_page(offset + out.size() - start, out);
+  head_.text_bytes = block_.position;
+  return std::string(bytes_of(head_)) + coded_top_;
+}
+
+}  // namespace prefixsort

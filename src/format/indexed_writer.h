@@ -1,0 +1,50 @@
+#pragma once
+
+#include "format/block_builder.h"
+#include "format/block_index.h"
+
+namespace prefixsort {
+
+// Makes the blocks and the index of a key file of version 5. Its caller stores them: `out` always takes the
+// bytes that will lie at `offset`.
+class IndexedWriter {
+ public:
+  IndexedWriter(std::shared_ptr<const KeyModel> model, Codec general, bool tiny)
+      : model_(std::move(model)), builder_(model_, BlockScale::kSmall, general), tiny_(tiny) {}
+
+  bool ends_block_before(const Entry& entry) const {
+    return builder_.ends_before(entry) || (tiny_ && builder_.entries() == 3);
+  }
+  void add(const Entry& entry) {
+    if (builder_.empty() && head_.blocks > 0) block_.separator = entry.key.substr(0, entry.lcp + 1);
+    block_.keys += entry.count;
+    block_.text_bytes += (entry.key.size() + 1) * entry.count;
+    front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
+    builder_.add(entry);
+  }
+  void end_block(uint64_t offset, std::string& out);
+  // Returns the top level.
+  std::string finish(uint64_t offset, std::string& out);
+
+  const KeyModel& model() const { return *model_; }
+  uint64_t keys() const { return block_.ordinal + block_.keys; }
+  uint64_t front_coded_bytes() const { return front_coded_bytes_; }
+
+ private:
+  void start_page();
+  void end_page(uint64_t offset, std::string& out);
+
+  std::shared_ptr<const KeyModel> model_;
+  BlockBuilder builder_;
+  bool tiny_;
+  BlockIndex::Head head_{.model_id = model_->id()};
+  IndexEntry block_;
+  IndexEntry last_block_;
+  IndexEntry page_;
+  IndexEntry last_page_;
+  std::string coded_page_;
+  std::string coded_top_;
+  uint64_t front_coded_bytes_ = 0;
+};
+
+}  // namespace prefixsort
