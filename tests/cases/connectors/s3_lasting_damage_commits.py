@@ -34,7 +34,7 @@ def show(control, in_parts=False, encryption=None, may_go_unchecked=False):
         assert not control, said[-200:]
         return False, f"refused: {said[-200:]}"
     got = c.must("cat", "t")
-    if may_go_unchecked:
-        served = text if control else text.replace(line, line.replace(b"example", b"dxample"))
+    if may_go_unchecked and not control:
+        served = text.replace(line, line.replace(b"example", b"dxample"))
         return got != sorted_text(served) or "1 S3 object went unchecked" not in said, said[-200:]
     return got != sorted_text(text), f"exit 0, with {got.count(b'dxample')} keys that are not in the input"
