@@ -13,7 +13,7 @@ def options_with_values(*command):
     options, _, commands = text.partition("\nSubcommands:\n")
     for name, kind in re.findall(r"^  (?:-\w,)?(--[\w-]+)\S* ([A-Z]+\b|added)", options, re.MULTILINE):
         yield command, name, kind
-    for name in re.findall(r"^  (\w+)", commands.partition("\n\n")[0], re.MULTILINE):
+    for name in re.findall(r"^  ([\w-]+)", commands.partition("\n\n")[0], re.MULTILINE):
         yield from options_with_values(*command, name)
 
 
