@@ -53,3 +53,15 @@ Two cases demanded what no client can do, and were replaced. `s3-lasting-damage-
 `s3-made-up-etag-of-parts-fails-job` now demands the right table or a failure that names the cure, since its server answers just as that of `s3-lasting-damage-in-parts-commits` does.
 
 Directory buckets are refused by name. They need other endpoints and signatures, list keys in no order, and there was none to test on. AWS, lakeFS and SeaweedFS themselves were not run for this change; a stand-in plays them.
+
+## A tester's try
+
+A model that did not write the rule gave the stand-in ten more forms of ETag and checksum, and a damaged object of 72 MB to `submit`, `merge` and `load`. No damage committed without a warning. Two forms that MinIO gives failed a sound object, as on 0.7.0, and are fixed:
+
+- All zeros with `-1`, for a file that was put straight into its folder. That cannot be an MD5, so the object is unchecked.
+- The true MD5 with `-1`, which its gateways add. It is now one more guess, which can prove an object sound.
+
+Still refused, and known of no server: an empty object's MD5 on one with bytes, and a composite checksum with no count, no type and unknown parts.
+
+**The replaced cases.** `s3-made-up-etag-of-parts-fails-job` is as strict as it can be. Its ETag *is* an MD5, of the parts' made-up ETags, and S3 has no request that gives those once the upload is complete.
+`s3-lasting-damage-without-checksum` rightly demands the warning, but it and its siblings took any failure for a refusal. A failure must now name the object as damaged.

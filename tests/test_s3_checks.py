@@ -89,6 +89,8 @@ FORMS = {
     "no count, told sizes": (parts_etag(ODD), ODD, "sound unchecked"),
     "no count, usual sizes": (parts_etag(USUAL), [], "sound damaged"),
     "no count, one part": (parts_etag([len(LARGE)]), [], "sound damaged"),
+    "md5 with a count of one": ({"ETag": etag(LARGE)[:-1] + '-1"'}, [], "sound damaged"),
+    "zeros": ({"ETag": f'"{"0" * 32}-1"'}, [], "unchecked unchecked"),
     "no md5": ({"ETag": '"v-1"'}, [], "unchecked unchecked"),
     "unknown checksum": (checksum("future", b"1234"), [], "unchecked unchecked"),
 }

@@ -44,6 +44,8 @@ bool has_md5_etag(const S3Object& object, const S3Call& answer) {
   if (etag.find_first_not_of("0123456789abcdef", 1) != kQuotedMd5Bytes - 1) return false;
   const bool has_parts = etag[kQuotedMd5Bytes - 1] == '-' && count_parts(etag) > 0;
   if (!has_parts && etag.size() != kQuotedMd5Bytes) return false;
+  // Nothing hashes to zeros. MinIO gives them to a file that was put straight into its folder.
+  if (etag.find_first_not_of('0', 1) == kQuotedMd5Bytes - 1) return false;
   if (!answer.header("x-goog-encryption-kms-key-name").empty() ||
       !answer.header("x-goog-component-count").empty())
     return false;
@@ -64,6 +66,8 @@ std::vector<ExpectedHash> ObjectHashes::all() {
     tag.hash.is_binding = false;
   std::vector<ExpectedHash> hashes;
   for (const Stated& one : stated) std::ranges::move(ways_of(one), std::back_inserter(hashes));
+  // MinIO's gateways add "-1" to the ETag of the server behind them.
+  if (tag.parts == 1) hashes.push_back({tag.hash.name, tag.hash.value, {}, false});
   return hashes;
 }
 

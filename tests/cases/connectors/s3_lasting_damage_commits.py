@@ -32,7 +32,7 @@ def show(control, in_parts=False, encryption=None, may_go_unchecked=False):
     status, _, said = c.attempt("submit", "t", "--shared", "s3://crawl/in/*")
     if status != 0:
         assert not control, said[-200:]
-        return False, f"refused: {said[-200:]}"
+        return "in/keys was damaged" not in said, f"refused: {said[-200:]}"
     got = c.must("cat", "t")
     if may_go_unchecked and not control:
         served = text.replace(line, line.replace(b"example", b"dxample"))
