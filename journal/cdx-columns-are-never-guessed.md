@@ -41,3 +41,13 @@ Both read all 1,812 real lines of the National Library of Norway (from webarchiv
 - A file name with spaces, which 0.7.0 often guessed rightly, now hides the fields after the digest. The line is still served as stored, which is how pywb asks for it.
 - The 48 are narrower lines that their spaces make into sound lines of 11 columns, such as a line of 10 with the file `2020 crawl.warc.gz`. Nothing in the line can show that.
 - The key proves nothing if it was made by other rules. Then `http://a.org/x odd/type, text/html` is read as a URL with a space, since only a known top-level type is taken to start a list of types.
+
+## A tester's try
+
+A model that did not write the rule gave 22 other lines to this program and to 0.7.0. No offset or file was wrong. Three things had got worse, and are fixed:
+
+- A line without spaces lost its fields, or got a wrong type and status, if its digest was in Base64 or a number. The key now proves that nothing has moved.
+- With a dash for the digest, a file that is named by its hash was taken for the digest. A moved digest cannot be the last word.
+- `resolveRevisits` gave dashes, with status 200, for an original's unknown offset and file. That is now a 400.
+
+**The replaced tests.** Both old ones demanded a guess, or that certain fields be withheld, so they were rightly replaced. But `AFieldIsRightOrLeftOut` compared only the offset and file of a tail with spaces. It now compares `length` and `orig.*` too.

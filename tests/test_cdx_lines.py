@@ -1,5 +1,6 @@
 """Lines and URLs as other indexers write them are found, or the query is refused."""
 
+import itertools
 import json
 import socket
 from urllib.parse import urlencode
@@ -51,6 +52,27 @@ def test_filters_see_resolved_revisits(ask):
     query = "url=example.org&resolveRevisits=true&fl=timestamp"
     assert ask(f"{query}&filter==status:200", *lines) == [b"2020", b"2021"]
     assert ask(f"{query}&filter=!=status:200") == []
+
+
+def test_a_revisit_takes_no_dash_for_a_field_that_is_unknown(ask):
+    head = b"org,example)/ 2020 u text/html 200 " + b"D" * 32
+    revisit = b"org,example)/ 2021 u warc/revisit - " + b"D" * 32 + b" - - 5 77 b.gz"
+    query = "url=example.org&resolveRevisits=true&fl=orig.offset"
+    only_revisit = f"{query}&filter==timestamp:2021"
+    assert "my crawl.gz" in ask(only_revisit, head + b" - - 10 333 my crawl.gz", revisit, status=400)
+    assert "my crawl.gz" in ask(query, head + b" - - 5 77 b.gz 10 333 my crawl.gz", status=400)
+
+
+def test_a_line_without_spaces_is_read_whatever_its_digest_and_file_look_like(ask):
+    digests = [b"-", b"12345", b"sha256:47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=", b"D" * 32]
+    tails = [b"- - 10 333 %s", b"- - - 333 %s", b"- - 333 %s", b"- 333 %s", b"333 %s", b"- - 9 333 %s - - -"]
+    mixes = list(itertools.product([b"200", b"-"], digests, tails, [b"f.gz", b"ab" * 20]))
+    lines = [
+        b"org,example)/ %04d http://example.org/ text/html %s %s %s" % (at, status, digest, tail % file)
+        for at, (status, digest, tail, file) in enumerate(mixes)
+    ]
+    wanted = [b"text/html %s %s 333 %s" % (status, digest, file) for status, digest, _, file in mixes]
+    assert ask("url=example.org&fl=mime,status,digest,offset,filename", *lines) == wanted
 
 
 def test_dns_records_of_java_indexers_are_found(ask):

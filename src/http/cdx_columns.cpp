@@ -83,23 +83,12 @@ std::vector<size_t> places_for_digest(Words words) {
   std::vector<size_t> others;
   for (size_t at = kDigest; at < words.size(); ++at) {
     const bool has_moved = at != kDigest;
-    if (has_moved && !is_number(words[at - 1])) continue;
+    if (has_moved && (!is_number(words[at - 1]) || at + 1 == words.size())) continue;
     if (is_hash(words[at]) && (!has_moved || !is_digits(words[at - 2]))) hashes.push_back(at);
     const bool is_status_or_type = is_digits(words[at]) || words[at].find('/') != std::string_view::npos;
     if (!is_status_or_type || (!has_moved && words.size() == kUsualColumns)) others.push_back(at);
   }
   return hashes.empty() ? others : hashes;
-}
-
-// The only hash, or else the usual place or the only one with a sound tail, if none comes before it.
-std::optional<size_t> find_digest(Words words) {
-  const std::vector<size_t> places = places_for_digest(words);
-  const auto has_tail = [&](size_t at) { return find_layout(words.subspan(at + 1)) != nullptr; };
-  if (places.empty()) return std::nullopt;
-  const size_t first = places[0];
-  if (places.size() == 1 && is_hash(words[first])) return first;
-  if (has_tail(first) && (first == kDigest || std::ranges::count_if(places, has_tail) == 1)) return first;
-  return std::nullopt;
 }
 
 // A media type with any parameters. A header that was sent twice gives a list, as in `text/html, text/html`.
@@ -118,6 +107,21 @@ bool has_key(std::string_view url, std::string_view urlkey) {
   } catch (const Error&) {
     return false;  // it can be given none
   }
+}
+
+// The usual place, if what follows bears it out, or the key shows that no space has moved it. Otherwise the
+// only hash, or else the only place with a sound tail, if none comes before it.
+std::optional<size_t> find_digest(std::string_view urlkey, Words words) {
+  const std::vector<size_t> places = places_for_digest(words);
+  const auto has_tail = [&](size_t at) { return find_layout(words.subspan(at + 1)) != nullptr; };
+  const bool is_only_hash = places.size() == 1 && is_hash(words[places[0]]);
+  const size_t first = places.empty() ? 0 : places[0];
+  if (first == kDigest && (is_only_hash || has_tail(first))) return first;
+  if (words.size() > kDigest && is_number(words[2]) && may_be_type(words[1]) && has_key(words[0], urlkey))
+    return kDigest;
+  if (is_only_hash || (first > 0 && has_tail(first) && std::ranges::count_if(places, has_tail) == 1))
+    return first;
+  return std::nullopt;
 }
 
 // How many of the head's words are the URL. The key was made from it, and so can prove where it ends.
@@ -145,7 +149,7 @@ const std::vector<std::string_view>& cdx_column_names() {
 
 CdxColumns parse_cdx_columns(std::string_view urlkey, std::string_view text) {
   const std::vector<std::string_view> words = last_words(text.substr(0, text.find_last_not_of(" \r") + 1));
-  const std::optional<size_t> digest = find_digest(words);
+  const std::optional<size_t> digest = find_digest(urlkey, words);
   if (!digest) return {};
   const Words head = Words(words).first(*digest - 1);
   const Words tail = Words(words).subspan(*digest + 1);

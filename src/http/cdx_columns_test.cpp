@@ -66,8 +66,8 @@ TEST(CdxColumns, AFieldIsRightOrLeftOut) {
     }
     for (const char* name : {"url", "mime", "status", "digest"})
       ASSERT_EQ(fields.value(name, ""), wanted.value(name, "")) << text;
-    for (const char* name : {"offset", "filename"})
-      ASSERT_EQ(fields.value(name, ""), is_whole ? wanted.value(name, "") : "") << text;
+    for (const char* name : {"length", "offset", "filename", "orig.length", "orig.offset", "orig.filename"})
+      ASSERT_EQ(fields.value(name, "-"), is_whole ? wanted.value(name, "-") : "-") << text;
   }
 }
 

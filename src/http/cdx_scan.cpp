@@ -55,9 +55,12 @@ void RevisitResolver::resolve(CdxLine& line) {
   const CdxLine original(is_revisit && found != by_digest_.end() ? std::string_view(found->second->line)
                                                                  : "");
   for (const std::string name : {"mime", "status"})
-    if (const auto value = original.field(name)) line.set_field(name, *value);
-  for (const std::string name : {"length", "offset", "filename"})
-    line.set_field("orig." + name, original.field(name).value_or(line.field("orig." + name).value_or("-")));
+    if (const auto value = original.certain_field(name)) line.set_field(name, *value);
+  for (const std::string name : {"length", "offset", "filename"}) {
+    const auto value = original.certain_field(name);
+    if (value || line.is_understood())
+      line.set_field("orig." + name, value.value_or(line.field("orig." + name).value_or("-")));
+  }
 
   if (found != by_digest_.end()) return originals_.splice(originals_.end(), originals_, found->second);
   if (is_revisit || digest == "-") return;
