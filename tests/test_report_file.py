@@ -37,6 +37,25 @@ def test_a_report_stands_between_the_messages_of_its_stream(submit, tmp_path):
     assert first == f"job {report['job']}" and rest[end:].startswith("\ncommitted reported")
 
 
+def test_a_stream_is_taken_although_another_has_added_to_its_file(submit, tmp_path):
+    with open(tmp_path / "log", "w") as log:
+        (tmp_path / "log").write_text("\n" * 100_000 + "note")
+        assert submit("/dev/stdout", stdout=log) == 0
+    assert json.loads((tmp_path / "log").read_text()[:-4])["state"] == "committed"
+
+
+def test_a_file_that_is_partly_read_is_no_stream(submit, tmp_path):
+    (tmp_path / "file").write_text("head\nrest\n")
+    with open(tmp_path / "file", "r+b", buffering=0) as file:
+        file.readline()
+        assert submit("/dev/stdout", stdout=file) == 2
+    assert (tmp_path / "file").read_text() == "head\nrest\n"
+
+
+def test_a_descriptor_that_is_not_open_is_refused(submit):
+    assert {submit(f"/dev/fd/{number}") for number in range(3, 12)} == {2}
+
+
 def test_a_report_goes_to_a_socket_as_under_systemd(submit):
     ours, theirs = socket.socketpair()
     with ours, theirs:

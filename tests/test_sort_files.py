@@ -51,6 +51,12 @@ def test_a_stream_keeps_what_others_write_to_it(tmp_path, name, opening, kept, h
     assert (tmp_path / "log").read_text() == f"{kept}{head}key\nfoot\n"
 
 
+def test_an_open_file_that_is_partly_read_is_replaced_whole(tmp_path):
+    (tmp_path / "file").write_text("head\nthe old keys\n")
+    script = '{ read head <&3; echo key | "$0" sort -o /dev/fd/3; } 3<>file; cat file'
+    assert shell(script, tmp_path) == b"key\n"
+
+
 def test_an_input_is_replaced_even_if_it_is_open_for_appending(tmp_path):
     (tmp_path / "file").write_text("b\na\n")
     assert shell('"$0" sort file -o /dev/fd/3 3>>file; cat file', tmp_path) == b"a\nb\n"

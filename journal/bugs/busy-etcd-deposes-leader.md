@@ -11,3 +11,5 @@ is `Unavailable` up to 3.5, and `FailedPrecondition` in 3.6.
 **Fix.** Both count as no answer, so the request goes to the next member. One function reads etcd's statuses, `is_final_refusal`. Neither the status nor the code tells the two 429s apart, so it reads the message.
 
 **Test.** `tests/test_etcd_answers.py`. The answers come from the proxy: no real member was driven that far behind.
+
+**A second look.** A model that wrote neither read this fix and [the check of versions](older-etcd-removes-member.md), and found no fault. It ran no new trigger.

@@ -13,3 +13,7 @@ A descriptor that stands at the start of a file with contents, as after `3<>FILE
 **Tests.** The case `report-erases-log`, `tests/test_report_file.py` and `test_a_stream_keeps_what_others_write_to_it`.
 
 **Cost.** `sort -o /dev/stdout >> FILE` appends, where GNU sort empties FILE.
+
+**A tester's try at this fix.** The position alone was the wrong sign. After `read <&3`, output landed in the middle of `3<>FILE` and left its old end, with status 0. And `> log 2>> log` was taken for a file, so a report was refused.
+A descriptor now counts as a file if it is open for reading too, and stands before the end. Also, `--report /dev/fd/9` with no such descriptor wrote to one of the client's own, with status 0. It is refused before the job.
+`--report log >> log` and `--report /proc/$$/fd/1` are refused if the log has contents, where 0.7.0 erased it. `sort -o /proc/$$/fd/1` still replaces that file.

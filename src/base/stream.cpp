@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <utility>
 
 #include "base/error.h"
 
@@ -20,8 +21,9 @@ File open_stream(const Path& path) {
   File stream(::fcntl(std::stoi(link.filename()), F_DUPFD_CLOEXEC, 0), path);
   if (!stream.is_open()) fail_to_write(path);
   const int flags = ::fcntl(stream.descriptor(), F_GETFL);
-  const bool overwrites =
-      (flags & O_APPEND) == 0 && ::lseek(stream.descriptor(), 0, SEEK_CUR) == 0 && stream.size() > 0;
+  const uint64_t bytes = stream.size();  // before the position, since others may be writing to it
+  const bool overwrites = (flags & (O_ACCMODE | O_APPEND)) == O_RDWR && bytes > 0 &&
+                          std::cmp_less(::lseek(stream.descriptor(), 0, SEEK_CUR), bytes);
   if ((flags & O_ACCMODE) == O_RDONLY || overwrites) return {};
   return stream;
 }

@@ -10,7 +10,7 @@ namespace prefixsort {
 // end of a log. Opening it anew would start at the log's first byte. So output goes through the descriptor.
 //
 // Returns a copy of that descriptor. It is not open if the path names none that can be written, or one that
-// is set to overwrite a file from its start, as `3<>FILE` is.
+// was opened as by `3<>FILE` and stands before that file's end.
 File open_stream(const Path& path);
 
 // Writes where the descriptor stands, and waits if it is not ready.

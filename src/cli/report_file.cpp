@@ -58,7 +58,11 @@ void check_report(const Path& report, std::span<const Path> inputs) {
   }
   if (open_stream(report).is_open()) return;
   if (is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
-  if (::access((exists(report) ? report : absolute(report).parent_path()).c_str(), W_OK) != 0)
+  const Path folder = follow_links(absolute(report)).parent_path();
+  // By the job's end, that number may be one of this client's own connections.
+  if (!exists(report) && equivalent(folder, "/proc/self/fd", ignored))
+    fail(Fault::kUsage, "--report: {} is not open", report.string());
+  if (::access((exists(report) ? report : folder).c_str(), W_OK) != 0)
     fail(Fault::kFailed, "--report: cannot write {}: {}", report.string(), describe_errno(errno));
   // An earlier report is empty by now. A pattern may match this, or `--report in/*` have named an input.
   if (is_regular_file(report) && file_size(report) > 0)
