@@ -108,7 +108,8 @@ def test_after_a_blackout_three_machines_need_to_be_told_that_one_is_gone(make_h
         assert advice.startswith(b"waiting for a leader") and b"on n1: start it" in advice
         waiting.kill()
     assert b"n2 is running" in hosts.run("cluster", "recover", "--without", "n2", check=False).stderr
-    hosts.run("cluster", "recover", "--without", "n1")
+    assert b"cannot prove" in hosts.run("cluster", "recover", "--without", "n1", check=False).stderr
+    hosts.run("cluster", "recover", "--without", "n1", "--accept-loss")
     assert hosts.run("cat", "t").stdout == KEYS
 
 

@@ -105,7 +105,7 @@ def test_a_disk_that_was_given_up_and_has_nothing_more_is_not_reported(make_host
     hosts.kill(0, 1, 2)
     hosts.start(0, 2)
     await_waiting(hosts, absent=1)
-    hosts.run("cluster", "recover", "--without", "n1")
+    hosts.run("cluster", "recover", "--without", "n1", "--accept-loss")
     hosts.start(1)
     hosts.await_healthy()
     assert hosts.status()["nodes"][1]["later_records"] is None
@@ -221,7 +221,7 @@ def test_the_advice_to_recover_ends_once_a_leader_has_served(make_hosts):
     hosts.start(0, 2)
     await_waiting(hosts, absent=1)
     wait_until(lambda: all("cannot_lead" in hosts.log(machine) for machine in (0, 2)), "both to try to lead")
-    hosts.run("cluster", "recover", "--without", "n1")
+    hosts.run("cluster", "recover", "--without", "n1", "--accept-loss")
     commit(hosts, "u")
     hosts.kill(int(hosts.status()["leader"][1:]))  # etcd now has no quorum
     with hosts.spawn("ls") as listing:

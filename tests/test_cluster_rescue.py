@@ -16,7 +16,7 @@ def test_one_machine_of_three_is_enough_to_recover(make_hosts):
         hosts.run("cluster", "add", hosts.host(new))
         hosts.start(new)
     wait_until(lambda: hosts.status()["nodes"][4]["state"] == "up", "the new nodes")
-    assert b"t: version 1" in hosts.run("cluster", "recover", "--without", "n0,n1").stderr
+    assert b"t: version 1" in hosts.run("cluster", "recover", "--without", "n0,n1", "--accept-loss").stderr
     for old in ("n0", "n1"):
         hosts.run("cluster", "replace", old)
     hosts.await_healthy()

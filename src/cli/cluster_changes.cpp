@@ -229,8 +229,8 @@ void define_recover(CLI::App& parent) {
       ->delimiter(',')
       ->transform([](std::string name) { return std::string(trimmed(name)); })
       ->type_name("NODES");
-  const CLI::Option* accept = command->add_flag("--accept-loss")
-                                  ->description("Go on even if the rest are known to be restored or empty");
+  const CLI::Option* accept =
+      command->add_flag("--accept-loss")->description("Go on even if the rest may lack confirmed writes");
   command->callback([names, accept, load_cluster = add_cluster_option(*command)] {
     recover(load_cluster().path, *names, accept->as<bool>());
   });

@@ -102,6 +102,15 @@ void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost) {
   if (const Doubt doubt = find_doubt(config, answers); !doubt.forgetful.empty())
     fail(Fault::kFailed, "nothing was changed. {}",
          describe_refusal(names_of(doubt.forgetful), names_of(lost)));
+  for (auto& [node, answer] : answers) answer.clear_lost();
+  if (!answers.empty() && !shows_last_write(config, answers))
+    fail(Fault::kFailed,
+         "nothing was changed. The keepers that answer cannot prove that they have every confirmed write: "
+         "they "
+         "may have missed some, or gone back to a snapshot. Start {0} if you can. To go on with what they "
+         "have, run "
+         "`prefixsort cluster recover --without {0} --accept-loss`",
+         names_of(lost));
 }
 
 void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {

@@ -16,7 +16,7 @@ bool keepers_hold_catalog(const ClusterFile& cluster);
 
 // Throws if one of the nodes answers.
 void require_absent(const ClusterFile& cluster, const NodeSet& lost);
-// Throws if keepers say that their disks are empty, copies or damaged, so that only `lost` may have a write.
+// Throws unless the keepers that answer prove that no confirmed write is on `lost` alone.
 void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost);
 // Tells the keepers that those on `lost` are gone for good, and waits for a leader.
 void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss);

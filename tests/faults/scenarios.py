@@ -73,7 +73,8 @@ def await_leader_after_two_losses(bed: Testbed, client: Client) -> None:
     """Two machines of four go on only when they are told to. Among six, nobody helps."""
     if len(bed.machines) == 4:
         gone = ",".join(node.name for node in bed.nodes if not node.process)
-        expect(client.run("recover", "cluster", "recover", "--without", gone)["code"] == 0, "no recovery")
+        words = "cluster", "recover", "--without", gone, "--accept-loss"
+        expect(client.run("recover", *words)["code"] == 0, "no recovery")
     await_true(lambda: client.poll("ls"), "a leader")
 
 

@@ -146,7 +146,7 @@ def give_up_on(bed: Testbed, client: Client, lost: int) -> None:
         return
     if not (advice := re.search(r"`prefixsort (cluster recover --without \S+)`", waited["errors"])):
         raise Stalled(f"machine {lost} is gone, and the error names no way out: {waited['errors']}")
-    client.run("recover", *advice[1].split())
+    client.run("recover", *advice[1].split(), "--accept-loss")
 
 
 def await_nothing_left(bed: Testbed, client: Client) -> None:

@@ -78,7 +78,7 @@ bool is_write_quorum(const keeper::Config& config, const NodeSet& keepers) {
   return std::ranges::all_of(config.rules(), [&](const keeper::Rule& rule) { return is_met(rule, keepers); });
 }
 
-bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) {
+bool shows_last_write(const keeper::Config& config, const KeeperAnswers& answers) {
   const Witnesses witnesses(answers);
   const auto is_covered = [&](const keeper::Rule& rule) {
     // If all of the required are copies, the rest may have been let back in since.
@@ -86,9 +86,13 @@ bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) 
            (count_among(rule.required(), witnesses.sound) > 0 &&
             witnesses.cover(rule.required(), rule.required_size()));
   };
-  // Being a write quorum too, they cannot grant one epoch to two leaders.
-  return std::ranges::all_of(config.rules(), is_covered) &&
-         is_write_quorum(without_lost_keepers(config, answers), witnesses.present);
+  return std::ranges::all_of(config.rules(), is_covered);
+}
+
+// Being a write quorum too, they cannot grant one epoch to two leaders.
+bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) {
+  return shows_last_write(config, answers) &&
+         is_write_quorum(without_lost_keepers(config, answers), Witnesses(answers).present);
 }
 
 bool is_sure_of_last_write(const keeper::Config& config, const KeeperAnswers& answers) {

@@ -28,7 +28,10 @@ NodeSet members_of(const keeper::Config& config);
 
 // Whether a write that these keepers have synced may be confirmed.
 bool is_write_quorum(const keeper::Config& config, const NodeSet& keepers);
-// Whether these keepers are sure to show the last confirmed write, and to stop any earlier leader.
+// Whether these keepers are sure to show the last confirmed write, unless only those that were given up had
+// it.
+bool shows_last_write(const keeper::Config& config, const KeeperAnswers& answers);
+// Whether they are also sure to stop any earlier leader.
 bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers);
 // Whether they also leave no doubt of it. Keepers that are empty, restored or given up do.
 bool is_sure_of_last_write(const keeper::Config& config, const KeeperAnswers& answers);

@@ -23,6 +23,6 @@ def show(control, four=False):
     status, out, said = c.attempt("cat", "index")
     if (status, out) == (0, sorted_lines(keys)):
         return False, "the table is served"
-    c.attempt("cluster", "recover", "--without", "n2,n3" if four else "n2", show=True)
+    c.attempt("cluster", "recover", "--without", "n2,n3" if four else "n2", "--accept-loss", show=True)
     whole = c.attempt("cat", "index")[1] == sorted_lines(keys)
     return True, f"cat exits {status}: {said[-170:]}; whole after recover: {whole}"

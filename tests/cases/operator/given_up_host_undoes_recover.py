@@ -38,7 +38,7 @@ def show(control):
         shutil.copytree(laptop, c.etc(i))
         c.start(i)
     time.sleep(3)
-    c.must("cluster", "recover", "--without", "n0,n2,n3", at=laptop, show=True, timeout=100)
+    c.must("cluster", "recover", "--without", "n0,n2,n3", "--accept-loss", at=laptop, show=True, timeout=100)
     c.put("after", keys, "--mirror", "before-commit", at=laptop)
 
     def files():

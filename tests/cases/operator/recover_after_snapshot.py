@@ -28,8 +28,9 @@ def show(control, whole=False):
     c.must("cluster", "add", c.host(3))  # if etcd has no quorum, recover needs a free machine
     c.install(3)
     c.start(3)
+    options = ["--accept-loss"] if control else []
     for _ in range(3):
-        if c.attempt("cluster", "recover", "--without", "n1", show=True)[0] == 0:
+        if c.attempt("cluster", "recover", "--without", "n1", *options, show=True)[0] == 0:
             break
     status, out, said = c.attempt("cat", "t")
     return out != b"", f"after a takedown of its only key, cat exits {status} with {out!r}: {said}"

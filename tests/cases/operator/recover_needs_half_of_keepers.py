@@ -27,8 +27,9 @@ def show(control):
         c.start(i)
     time.sleep(2)
     names = ",".join(f"n{i}" for i in lost)
+    options = "--without", names, "--accept-loss"
     for _ in range(2):
-        code = c.attempt("cluster", "recover", "--without", names, show=True, timeout=100)[0]
+        code = c.attempt("cluster", "recover", *options, show=True, timeout=100)[0]
         if code == 0:
             return c.tables() != list("abcdef"), f"recover exits 0, and the tables are {c.tables()}"
     c.attempt("cluster", "status", show=True)
