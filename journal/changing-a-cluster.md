@@ -43,7 +43,7 @@ forbids. So the operator says it: `drain --retire`, or a drain of a node that is
 | In etcd, or in the catalogue | A node needs the file and secrets to reach either, and a drain would need a leader |
 | Commands send them to every node, and nodes compare revisions with the leader every 25 heartbeats | Chosen |
 
-Two commands at the same moment on different hosts make two files of one revision. Nodes keep the first, and the second command says so.
+Two commands at the same moment on different hosts make two files of one revision. Nodes keep the first, and the second command says so. [agreed-configuration.md](agreed-configuration.md) has what replaced this.
 
 ## Rotation
 

@@ -261,3 +261,49 @@ def test_down_stops_nodes_that_have_lost_etcd_and_their_certificate(make_cluster
     done = cluster.run("cluster", "down", check=False)
     away.rename(certificate)
     assert done.returncode == 0 and all(is_gone(node["pid"]) for node in status["nodes"])
+
+
+def test_a_stopped_cluster_is_moved_by_an_edit_once_that_is_agreed_on(make_hosts):
+    hosts = make_hosts(3)
+    hosts.run("submit", "t", "-", "--mirror", "before-commit", stdin=b"a\n")
+    hosts.run("cluster", "sync")
+    hosts.kill(0, 1, 2)
+    nodes = json.loads(hosts.file.read_text())["nodes"]
+    for at, node in enumerate(nodes):
+        node |= {"address": f"{hosts.host(at + 20)}:7400", "http_address": f"{hosts.host(at + 20)}:7401"}
+    for file in [hosts.file, *map(hosts.file_of, range(3))]:
+        edit(file, nodes=nodes)
+    hosts.start(0, 1, 2)
+    assert b"run `prefixsort cluster sync`" in hosts.run("ls", check=False).stderr
+    hosts.run("cluster", "sync")
+    hosts.await_healthy()
+    assert hosts.run("cat", "t").stdout == b"a\n"
+
+
+def test_a_keeper_that_missed_a_rotation_gets_it_from_one_that_has_no_quorum_without_it(make_hosts):
+    hosts = make_hosts(3)
+    hosts.kill(2)
+    hosts.run("cluster", "rotate")
+    hosts.kill(0, 1)
+    hosts.start(0, 2)
+    wait_until(lambda: secrets_of(hosts.file_of(2)) == secrets_of(hosts.file), "n2 to have the new secrets")
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_a_node_that_is_killed_at_each_rename_of_its_upgrade_keeps_the_file_that_it_ran(make_hosts):
+    hosts = make_hosts(3)
+    hosts.run("cluster", "drain", "n2", "--undo")
+    hosts.kill(0, 1, 2)
+    # As a return to 0.6.0 leaves it: a later file than the folder's record, and nothing in the data folder.
+    for machine in range(3):
+        shutil.rmtree(hosts.folders(machine)[0] / "agreed")
+        edit(hosts.file_of(machine), threads=2, revision=9)
+    node = [BINARY, "node", "--cluster", hosts.file_of(0), "--name", "n0"]
+    for number in (1, 2, 2, 2):
+        kill = f"inject=rename,renameat,renameat2:signal=KILL:when={number}"
+        subprocess.run(["strace", "-f", "-o", "/dev/null", "-e", kill, "timeout", "-s", "KILL", "5", *node])
+    hosts.start(0, 1, 2)
+    hosts.await_healthy()
+    assert b"Fetched revision 9" in hosts.run("cluster", "sync").stderr
+    assert on_hosts(hosts, "threads") == [2] * 3
+    assert not list(hosts.folder.glob("config*/cluster.json.unsent"))

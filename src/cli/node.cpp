@@ -18,7 +18,7 @@
 #include "cluster/call_nodes.h"
 #include "cluster/etcd_member.h"
 #include "cluster/etcd_program.h"
-#include "cluster/layout.h"
+#include "cluster/node_start.h"
 #include "cluster/replace.h"
 #include "http/http_server.h"
 
@@ -42,32 +42,11 @@ void prepare_process(const ClusterFile& cluster) {
   most_workspaces = codec_workspaces(cluster);
 }
 
-// This node's own address, folder and memory may have been changed while it was down.
-ClusterFile fetch_newest(const ClusterFile& cluster) {
-  if (cluster.local) return cluster;
-  ClusterWatch watch(cluster);
-  catch_up_with_keepers(ClusterClient(cluster).network(), watch);
-  return *watch.get();
-}
-
 // Or a power cut soon after the folder was copied here would leave empty files, and a node that cannot start.
 void secure_config(const ClusterFile& cluster) try {
   if (!cluster.local) sync_config(cluster);
 } catch (const Error& error) {
   log("cluster_file_not_synced", "{}", error.what());
-}
-
-// An edit may have been copied here with no command to check it.
-void check_own_move(const ClusterFile& cluster, NodeId self) {
-  ClusterFile before;
-  try {
-    const std::optional<std::string> text = ConfigFolder(cluster.path).before_edit();
-    if (!text) return;
-    if (!text->empty()) before = ClusterFile::parse(cluster.path, *text);
-  } catch (const std::exception&) {
-    return;  // `fetch_newest` has logged it
-  }
-  check_moved_nodes(before, cluster, self);
 }
 
 // `cluster add` could give this host no etcd member, since it did not run yet. The keepers are spread over
@@ -123,7 +102,6 @@ void stop_when_moved(const Node& server, ClusterFile known) {
   const Peer self = server.self();
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
     const auto now = server.cluster();
-    // An edit that has not been sent keeps its revision.
     if (now->revision == known.revision) continue;
     const std::string& address = now->nodes[self.node].address;
     if (address != known.nodes[self.node].address && !is_reached_by(*now, self)) {
@@ -148,19 +126,21 @@ const Command command([](CLI::App& program) {
   node.add_option("--name", *name, "The node's name in the cluster file")->required()->type_name("NAME");
   node.callback([=] {
     ClusterClient::report_obstacle = nullptr;  // the log has it already, and not once a request
-    ClusterFile cluster = load_cluster();
-    const NodeId id = cluster.find_node(*name);
+    const ClusterFile file = load_cluster();
+    const NodeId id = file.find_node(*name);
+    prepare_process(file);
+    secure_config(file);
+    AgreedConfig agreed(file, id);
+    settle_config(agreed, id);
+    const ClusterFile cluster = *agreed.cluster();
+    if (cluster.find_node(*name) != id) file.check_follows(cluster);
     prepare_process(cluster);
-    secure_config(cluster);
-    if (ClusterFile newest = fetch_newest(cluster); newest != cluster)
-      prepare_process(cluster = std::move(newest));
-    if (!cluster.local) check_own_move(cluster, id);
     const sigset_t signals = stop_signals();
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     DiskCall::set_own_folder(cluster.nodes[id].dir);
     std::thread(watch_for_hangs).detach();
-    Node server(cluster, id);
-    const HttpServer http(cluster, id, [&] { return server.cluster(); });
+    Node server(agreed, cluster, id);
+    const HttpServer http(cluster, id);
     std::optional<EtcdMember> etcd;
     if (!cluster.local) etcd.emplace(cluster, cluster.nodes[id].machine, id);
     std::thread([&] { stop_when_told(server, etcd); }).detach();

@@ -149,7 +149,7 @@ NetworkOptions ClusterClient::network_options() const {
     return cluster->nodes[node].address;
   };
   const auto cluster = cluster_.get();
-  return {.secrets = watch_tokens(cluster->token_file()),
+  return {.secrets = tokens_of(*cluster),
           .tls = cluster->tls,
           .address_of = address_of,
           .max_dialed_per_lane = connections_per_lane()};

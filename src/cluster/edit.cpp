@@ -15,6 +15,7 @@
 
 #include "base/clock.h"
 #include "base/size.h"
+#include "catalog/config/tokens.h"
 #include "catalog/config/topology.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
@@ -42,10 +43,13 @@ struct Answers {
 
   std::vector<NodeId> nodes() const { return {std::views::keys(of).begin(), std::views::keys(of).end()}; }
   const pb::ConfigBundle* newest() const {
-    const pb::ConfigBundle* best = nullptr;
-    for (const auto& [node, answer] : of)
-      if (best == nullptr || outranks(answer.bundle(), *best)) best = &answer.bundle();
-    return best;
+    // The revision of a file that neither a command nor the keepers stand behind may be anything.
+    const auto rank = [](const auto& entry) {
+      const pb::ConfigBundle& bundle = entry.second.bundle();
+      return std::tuple(is_from_command(bundle) || entry.second.current_ms() > 0, bundle.confirmed(),
+                        bundle.revision());
+    };
+    return of.empty() ? nullptr : &std::ranges::max_element(of, {}, rank)->second.bundle();
   }
   uint64_t highest_revision() const {
     uint64_t highest = 0;
@@ -64,7 +68,7 @@ Answers exchange(const ClusterFile& cluster, const Nodes& nodes, const pb::Confi
                  int64_t timeout_ms) {
   ClusterClient client(cluster);
   pb::Request request;
-  *request.mutable_exchange_config() = offer;
+  *request.mutable_exchange_config() = with_proofs(offer, tokens_of(cluster)());
   Answers answers;
   for (const auto& [node, reply] : call_nodes(client, nodes, request, timeout_ms)) {
     if (!reply.error) {
@@ -76,6 +80,33 @@ Answers exchange(const ClusterFile& cluster, const Nodes& nodes, const pb::Confi
   return answers;
 }
 
+// The keepers' answers, and the file by which they were reached.
+struct Pulled : Answers {
+  ClusterFile route;
+};
+
+// Nodes that have been started on an edit which moves them wait at their new addresses.
+Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
+  Pulled pulled{exchange(agreed, agreed.keepers, {}, kPullMs), agreed};
+  if (!pulled.has_most_of(agreed.keepers) && (edited.nodes != agreed.nodes || edited.tls != agreed.tls)) {
+    ClusterFile route = edited;
+    for (const NodeId node : pulled.nodes()) route.nodes[node].address = agreed.nodes[node].address;
+    if (Answers more = exchange(route, agreed.keepers, {}, kPullMs); more.of.size() > pulled.of.size())
+      pulled = {std::move(more), route};
+  }
+  // This copy may be so old that the keepers are others by now.
+  if (pulled.of.empty() && agreed.nodes.size() > agreed.keepers.size())
+    pulled = {exchange(agreed, all_nodes(agreed), {}, kPullMs), agreed};
+  return pulled;
+}
+
+// The cluster file of the folder's bundle, whatever has been edited since.
+ClusterFile unedited(const ConfigFolder& folder) {
+  ClusterFile cluster = ClusterFile::parse(folder.cluster().path, folder.bundle().cluster_file());
+  cluster.secrets = folder.cluster().secrets;
+  return cluster;
+}
+
 // Makes the cluster's bundle this folder's, unless the folder's is ahead of it.
 void adopt(ConfigFolder& folder, const pb::ConfigBundle& newest) {
   const pb::ConfigBundle& own = folder.bundle();
@@ -85,21 +116,12 @@ void adopt(ConfigFolder& folder, const pb::ConfigBundle& newest) {
            "{} has been changed by hand, but only `prefixsort cluster rotate` changes secrets: move it away, "
            "and run this again",
            secret->string());
-    return folder.install_under_edit(newest);
-  }
-  if (own.cluster_file() == newest.cluster_file() || folder.is_as_created()) return folder.install(newest);
-  if (folder.has_record()) {
-    // One without ancestors comes from release 0.6.0 or an editor, neither of which confirms anything.
-    const bool is_later = newest.ancestors().empty() && newest.revision() > own.revision();
+  } else if (is_from_command(own) && own.cluster_file() != newest.cluster_file()) {
+    const bool is_later = !is_from_command(newest) && newest.revision() > own.revision();  // by release 0.6.0
     if ((own.confirmed() > newest.confirmed() && !is_later) || includes(own, newest.cluster_file())) return;
-    if (own.confirmed() < own.revision() && own.ancestors_size() > 0 && !includes(newest, own.cluster_file()))
-      folder.set_edit_aside();
-  } else if (own.revision() == newest.revision() && own.revision() <= 1) {
-    return folder.install_under_edit(newest);  // no command has changed either, so this one was edited
-  } else if (own.revision() >= newest.revision()) {
-    folder.set_edit_aside();
+    if (own.confirmed() < own.revision() && !includes(newest, own.cluster_file())) folder.set_edit_aside();
   }
-  folder.install(newest);
+  folder.cache(newest);
 }
 
 void refuse_unsent_edit(const ConfigFolder& folder) {
@@ -111,36 +133,10 @@ void refuse_unsent_edit(const ConfigFolder& folder) {
          folder.cluster().path.string(), folder.cluster().revision, kept->string());
 }
 
-Answers pull(const Path& path) {
-  Answers answers;
-  for (bool has_changed = true; has_changed;) {
-    const ClusterFile cluster = ConfigFolder(path).cluster();
-    if (cluster.local) {
-      refuse_running_copy(cluster);
-      refuse_unsent_edit(ConfigFolder(path));
-      return {};
-    }
-    answers = exchange(cluster, cluster.keepers, {}, kPullMs);
-    // This copy may be so old that the keepers are others by now.
-    if (answers.of.empty() && cluster.nodes.size() > cluster.keepers.size())
-      answers = exchange(cluster, all_nodes(cluster), {}, kPullMs);
-    if (answers.of.empty() && !answers.errors.empty())
-      fail(Fault::kFailed, "the nodes refuse {}, so nothing has changed ({})", path.parent_path().string(),
-           answers.errors[0]);
-    ConfigFolder folder(path);
-    // Once this folder has a record, an edit of what `cluster init` wrote no longer looks like one.
-    if (folder.before_edit() == "") check_moved_nodes({}, folder.cluster());
-    if (const pb::ConfigBundle* newest = answers.newest()) adopt(folder, *newest);
-    refuse_unsent_edit(folder);
-    has_changed = folder.cluster().keepers != cluster.keepers;
-  }
-  return answers;
-}
-
 // A change in the making.
 struct Proposal {
   explicit Proposal(const ConfigFolder& folder)
-      : base(folder.bundle()), text(folder.text()), cluster(folder.cluster()) {}
+      : base(folder.bundle()), text(folder.text()), cluster(folder.cluster()), last(unedited(folder)) {}
 
   pb::ConfigBundle make(uint64_t revision, const ConfigChange& change) const {
     ClusterFile next = cluster;
@@ -148,9 +144,8 @@ struct Proposal {
     next.revision = revision - 1;
     change(next, secrets);
     next.revision = revision;
-    const ClusterFile last = before();
     next.check_follows(last);
-    check_moved_nodes(last, cluster);
+    check_hosts();
     if (std::ranges::mismatch(last.nodes, next.nodes, {}, &NodeConfig::rack, &NodeConfig::rack).in1 !=
         last.nodes.end())
       spread_keepers(next);
@@ -160,12 +155,35 @@ struct Proposal {
     return next_bundle(base, text, next, secrets);
   }
   Secrets base_secrets() const { return {base.secrets().begin(), base.secrets().end()}; }
-  ClusterFile before() const { return ClusterFile::parse(cluster.path, base.cluster_file()); }
+  void check_hosts() const {
+    if (!is_from_command(base)) check_moved_nodes({}, cluster);  // nothing has checked that one
+    check_moved_nodes(last, cluster);
+  }
 
   pb::ConfigBundle base;
   std::string text;
   ClusterFile cluster;
+  ClusterFile last;  // the file of `base`
 };
+
+Pulled pull(const Path& path) {
+  while (true) {
+    const Proposal own{ConfigFolder(path)};
+    if (own.cluster.local) {
+      refuse_running_copy(own.cluster);
+      refuse_unsent_edit(ConfigFolder(path));
+      return {};
+    }
+    Pulled pulled = ask_for_bundles(own.last, own.cluster);
+    if (pulled.of.empty() && !pulled.errors.empty())
+      fail(Fault::kFailed, "the nodes refuse {}, so nothing has changed ({})", path.parent_path().string(),
+           pulled.errors[0]);
+    ConfigFolder folder(path);
+    if (const pb::ConfigBundle* newest = pulled.newest()) adopt(folder, *newest);
+    refuse_unsent_edit(folder);
+    if (unedited(folder).keepers == own.last.keepers) return pulled;
+  }
+}
 
 bool has_leader(const ClusterFile& cluster) try {
   ClusterClient client(cluster);
@@ -176,9 +194,9 @@ bool has_leader(const ClusterFile& cluster) try {
   return false;
 }
 
-// With no leader the edit goes ahead, since it may be what gets the cluster one.
+// Only a leader knows how much the tables and takedowns need.
 void check_lowered_memory(const Proposal& own) try {
-  const ClusterFile last = own.before();
+  const ClusterFile& last = own.last;
   // A local folder does not tell what it was edited from.
   if (last.local ? !exchange(last, last.keepers, {}, kNodeProbeMs).has_most_of(last.keepers)
                  : own.cluster.memory_bytes >= last.memory_bytes)
@@ -192,31 +210,20 @@ void check_lowered_memory(const Proposal& own) try {
          least_bytes, format_size(least_bytes), own.cluster.path.string());
 } catch (const Error& error) {
   if (error.fault() != Fault::kUnreachable) throw;
-}
-
-// Whether the file has a later revision than the folder's record, and all of the record's nodes.
-bool is_raised(const ConfigFolder& folder) {
-  const std::string recorded = folder.before_edit().value_or("");
-  return !folder.has_record() && !recorded.empty() &&
-         ClusterFile::parse(folder.cluster().path, recorded).nodes.size() <= folder.cluster().nodes.size();
-}
-
-// Whether most keepers answer, and no node that answers has another bundle.
-bool is_undisputed(const Proposal& own) {
-  const Answers answers = exchange(own.cluster, all_nodes(own.cluster), {}, kPullMs);
-  return answers.has_most_of(own.cluster.keepers) && std::ranges::all_of(answers.of, [&](const auto& entry) {
-           return entry.second.bundle().checksum() == own.base.checksum();
-         });
+  if (!own.last.local)
+    fail(Fault::kUnreachable,
+         "memory_bytes can be lowered only while the cluster has a leader, so nothing was sent: {}",
+         error.what());
 }
 
 // Steps 2 and 3. False if another command has got ahead, or if the answers are no longer enough.
-bool agree(const ClusterFile& cluster, const Answers& pulled, const pb::ConfigBundle& base,
+bool agree(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBundle& base,
            const pb::ConfigBundle& next) {
   pb::ConfigExchange offer;
   offer.mutable_claim()->set_revision(next.revision());
   offer.mutable_claim()->set_command(random_id());
   const auto all_grant = [&](const auto& is_expected) {
-    const Answers answers = exchange(cluster, pulled.nodes(), offer, kPushMs);
+    const Answers answers = exchange(pulled.route, pulled.nodes(), offer, kPushMs);
     const bool are_enough = answers.has_most_of(cluster.keepers) || answers.of.size() == pulled.of.size();
     if (!are_enough && !answers.errors.empty())
       fail(Fault::kFailed, "too few keepers can store the change ({}): mend that, and run this again",
@@ -226,8 +233,7 @@ bool agree(const ClusterFile& cluster, const Answers& pulled, const pb::ConfigBu
                     is_expected(entry.first, entry.second.bundle().checksum());
            });
   };
-  *offer.mutable_bundle() = without_files(next);
-  *offer.mutable_bundle()->mutable_ancestors() = next.ancestors();
+  *offer.mutable_bundle() = summary_of(next);
   if (!all_grant([&](NodeId node, uint64_t has) {
         return has == base.checksum() || has == pulled.of.at(node).bundle().checksum();
       }))
@@ -242,7 +248,7 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
   const int64_t deadline_ms = steady_ms() + kRivalryMs;
   for (; steady_ms() < deadline_ms;
        std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs)))) {
-    const Answers pulled = pull(path);
+    const Pulled pulled = pull(path);
     const Proposal proposal{ConfigFolder(path)};
     check_lowered_memory(proposal);
     // An earlier try may have taken effect after all, and must then only be confirmed.
@@ -251,9 +257,9 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
     const uint64_t revision = std::max(pulled.highest_revision(), proposal.base.revision()) +
                               (consent == Consent::kOfSurvivors ? kRevisionsInGap : 1);
     pb::ConfigBundle next = proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change);
-    ClusterFile cluster = proposal.cluster;
-    cluster.keepers = proposal.before().keepers;
-    const bool needs_most = consent != Consent::kOfThoseThatAnswer;
+    const ClusterFile& cluster = proposal.last;
+    const bool needs_most =
+        consent != Consent::kOfThoseThatAnswer || proposal.text != proposal.base.cluster_file();
     if (pulled.has_most_of(cluster.keepers) || (needs_most && !pulled.of.empty() && has_leader(cluster))) {
       next.set_confirmed(revision);
     } else if (needs_most) {
@@ -295,8 +301,9 @@ std::optional<std::string> find_refusal(const ClusterFile& cluster) {
 
 Edited push_config(const Path& path) {
   const Proposal own{ConfigFolder(path)};
-  Edited edited{.cluster = own.before(), .absent = {}, .refusals = {}};
+  Edited edited{.cluster = own.last, .absent = {}, .refusals = {}};
   pb::Request request;
+  *request.mutable_exchange_config() = with_proofs({}, tokens_of(own.last)());
   *request.mutable_exchange_config()->mutable_bundle() = own.base;
   ClusterClient client(edited.cluster);
   const int64_t deadline_ms = steady_ms() + kPushMs;
@@ -351,24 +358,21 @@ void confirm_config(const Path& path) {
 }
 
 Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
-  const bool was_raised = is_raised(ConfigFolder(path));
-  const Answers pulled = pull(path);
+  const Pulled pulled = pull(path);
   const Proposal own{ConfigFolder(path)};
   if (own.cluster.local) check_lowered_memory(own);
   if (!own.cluster.local && pulled.of.empty())
     fail(Fault::kUnreachable,
          "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",
          path.parent_path().string());
-  // Only a new revision settles two bundles of one rank.
+  own.check_hosts();
+  // Only a new revision settles two bundles of which neither replaces the other.
   const bool needs_revision = std::ranges::any_of(pulled.of, [&](const auto& entry) {
     const pb::ConfigBundle& theirs = entry.second.bundle();
-    return !outranks(own.base, theirs) && !outranks(theirs, own.base) &&
+    return !replaces(own.base, theirs) && !replaces(theirs, own.base) &&
            theirs.checksum() != own.base.checksum();
   });
-  // Until a raised file is confirmed, the older record of a host that is down outranks it.
-  const bool needs_confirming =
-      was_raised && own.base.confirmed() == 0 && own.base.ancestors().empty() && is_undisputed(own);
-  if (own.text == own.base.cluster_file() && !needs_revision && !needs_confirming &&
+  if (own.text == own.base.cluster_file() && !needs_revision &&
       !can_mend_certificate(own.cluster, own.base_secrets(), authority_key))
     return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest())};
   const auto mend_certificate = [&](const ClusterFile& cluster, Secrets& secrets) {

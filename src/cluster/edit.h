@@ -21,6 +21,7 @@ struct Edited {
   ClusterFile cluster;
   std::vector<std::string> absent;    // nodes that did not answer; they fetch it when they return
   std::vector<std::string> refusals;  // why others that run do not have it
+  bool lacks_drained = false;         // a drained node did not answer, which is not named as absent
 };
 
 // Sends the revision that this host has to the nodes that lack it.

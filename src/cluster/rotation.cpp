@@ -10,6 +10,7 @@
 #include "catalog/config/topology.h"
 #include "catalog/etcd/etcd_client.h"
 #include "cluster/secrets.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -169,7 +170,13 @@ Edited finish_rotation(const Path& cluster_path) {
     });
   }
   require_all_nodes(edited, "may still accept the old tokens");
+  // A drained node that has not answered may run, and accepts the old tokens until its lease ends.
+  constexpr int64_t kClockSlackMs = 500;
+  const auto leases_end =
+      std::chrono::steady_clock::now() +
+      std::chrono::milliseconds(secrets_lease_ms(edited.cluster.nodes.size()) + kClockSlackMs);
   await_distrust(edited.cluster);
+  if (edited.lacks_drained) std::this_thread::sleep_until(leases_end);
   unfinished.end();
   return edited;
 }

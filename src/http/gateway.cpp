@@ -2,6 +2,8 @@
 
 #include <openssl/crypto.h>
 
+#include <thread>
+
 #include <algorithm>
 
 #include "base/clock.h"
@@ -25,20 +27,18 @@ size_t turns_of(const ClusterFile& cluster) {
   return std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns);
 }
 
-bool is_token(const std::string& shown, const TokenSource& tokens) {
-  return std::ranges::any_of(tokens(), [&](const std::string& token) {
+bool is_token(const std::string& shown, const std::vector<std::string>& tokens) {
+  return std::ranges::any_of(tokens, [&](const std::string& token) {
     return shown.size() == token.size() && CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;
   });
 }
 
 }  // namespace
 
-Gateway::Gateway(const ClusterFile& cluster, NodeId self, CurrentCluster current)
+Gateway::Gateway(const ClusterFile& cluster, NodeId self)
     : self_(self),
-      current_(std::move(current)),
       scratch_(cluster.nodes.at(self).dir),
-      tokens_(watch_tokens(cluster.token_file())),
-      read_only_tokens_(watch_tokens(cluster.read_only_token_file(), false)),
+      agreed_(*cluster.agreed),
       max_connections_(std::min(cluster.memory_bytes / kNodeBytesPerConnection, kMostConnections)),
       turns_(turns_of(cluster)),
       lookup_turns_(turns_of(cluster)),
@@ -51,15 +51,25 @@ Gateway::Gateway(const ClusterFile& cluster, NodeId self, CurrentCluster current
 
 Gateway::Access Gateway::access_of(const RequestHead& request) const {
   const std::string shown = request.token();
-  if (is_token(shown, tokens_)) return Access::kFull;
-  return is_token(shown, read_only_tokens_) ? Access::kReadOnly : Access::kNone;
+  const auto state = agreed_.get();
+  if (is_token(shown, state->tokens)) return Access::kFull;
+  return is_token(shown, state->read_only_tokens) ? Access::kReadOnly : Access::kNone;
+}
+
+bool Gateway::await_current_tokens() const {
+  constexpr int64_t kLookEveryMs = 20;
+  for (int64_t waited_ms = 0; !agreed_.is_current(); waited_ms += kLookEveryMs) {
+    if (waited_ms > kClientPatienceMs) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(kLookEveryMs));
+  }
+  return true;
 }
 
 // The cluster file changes when nodes are added or drained.
 std::shared_ptr<ClusterClient> Gateway::client() {
   const std::lock_guard lock(mutex_);
   last_used_ms_ = steady_ms();
-  const auto cluster = current_();
+  const auto cluster = agreed_.cluster();
   if (!client_ || (cluster != clients_cluster_ && *cluster != *clients_cluster_))
     client_ = std::make_shared<ClusterClient>(*cluster, read_budget_);
   clients_cluster_ = cluster;

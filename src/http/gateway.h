@@ -2,9 +2,8 @@
 
 #include <condition_variable>
 
-#include "catalog/config/tokens.h"
+#include "catalog/config/agreed_config.h"
 #include "client/cluster_client.h"
-#include "http/http_server.h"
 #include "http/lookup_statistics.h"
 #include "http/request_head.h"
 
@@ -14,7 +13,7 @@ namespace prefixsort {
 // and limits on the transfers of keys and their memory. Thread-safe.
 class Gateway {
  public:
-  Gateway(const ClusterFile& cluster, NodeId self, CurrentCluster current);
+  Gateway(const ClusterFile& cluster, NodeId self);
 
   const Path& scratch() const { return scratch_; }
   NodeId self() const { return self_; }
@@ -23,6 +22,9 @@ class Gateway {
 
   enum class Access : uint8_t { kNone, kReadOnly, kFull };
   Access access_of(const RequestHead& request) const;
+  // Waits a while for the node to be sure that `access_of` goes by the current tokens. With a lease it only
+  // reads the clock.
+  bool await_current_tokens() const;
 
   std::shared_ptr<ClusterClient> client();
   // True once there is no client left.
@@ -67,10 +69,8 @@ class Gateway {
   };
 
   NodeId self_;
-  CurrentCluster current_;
   Path scratch_;
-  TokenSource tokens_;
-  TokenSource read_only_tokens_;
+  const AgreedConfig& agreed_;
   std::shared_ptr<ReadBudget> read_budget_ = std::make_shared<ReadBudget>();
   size_t max_connections_;
   Quota turns_;

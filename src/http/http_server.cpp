@@ -80,10 +80,10 @@ class Session {
 
 class HttpServer::Listener {
  public:
-  Listener(const ClusterFile& cluster, NodeId self, CurrentCluster current)
-      : gateway_(cluster, self, std::move(current)),
-        tls_({cluster.certificate_file(), cluster.key_file()},
-             [cluster] { return load_tls_context(cluster); }) {
+  Listener(const ClusterFile& cluster, NodeId self)
+      : gateway_(cluster, self), tls_({cluster.certificate_file(), cluster.key_file()}, [cluster] {
+          return load_tls_context(cluster);
+        }) {
     listen_on(socket_, cluster.nodes.at(self).http_address);
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferSeconds,
                  sizeof kDeferSeconds);
@@ -137,9 +137,8 @@ class HttpServer::Listener {
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(const ClusterFile& cluster, NodeId self, CurrentCluster current) {
-  if (!cluster.nodes.at(self).http_address.empty())
-    listener_ = std::make_unique<Listener>(cluster, self, std::move(current));
+HttpServer::HttpServer(const ClusterFile& cluster, NodeId self) {
+  if (!cluster.nodes.at(self).http_address.empty()) listener_ = std::make_unique<Listener>(cluster, self);
 }
 
 HttpServer::~HttpServer() = default;

@@ -1,21 +1,18 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "catalog/config/cluster_file.h"
 
 namespace prefixsort {
 
-// The cluster file that the node runs with. It is newer than the one on disk if that could not be replaced.
-using CurrentCluster = std::function<std::shared_ptr<const ClusterFile>()>;
-
 // A node's HTTP API, metrics and status page. It is just another client of the cluster. While nobody
 // calls, it is one sleeping thread.
 class HttpServer {
  public:
-  // Does nothing if the node has no `http_address`, and throws if that is taken.
-  HttpServer(const ClusterFile& cluster, NodeId self, CurrentCluster current);
+  // Does nothing if the node has no `http_address`, and throws if that is taken. The file must be an agreed
+  // one.
+  HttpServer(const ClusterFile& cluster, NodeId self);
   ~HttpServer();  // breaks off open requests
 
  private:

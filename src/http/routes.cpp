@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "catalog/config/tokens.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
 #include "http/status_page.h"
@@ -103,6 +104,12 @@ void serve_request(Gateway& gateway, HttpConnection& connection, const std::func
     const Target target(request.target);
     if (request.is_read() && serve_status_page(connection, target)) return;
     if (request.is_read() && target.match("/healthz")) return serve_health(gateway, connection);
+    // These tell why there is no quorum.
+    const bool needs_lease =
+        !target.match("/v1/cluster") && !target.match("/metrics") && !target.match("/metrics/node");
+    const auto is_sure = [&] { return !needs_lease || gateway.await_current_tokens(); };
+    if (gateway.access_of(request) != Gateway::Access::kNone && !is_sure())
+      throw HttpError(503, kNoLeaseMessage);
     const Gateway::Access access = gateway.access_of(request);
     if (access == Gateway::Access::kNone) {
       throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
@@ -111,7 +118,7 @@ void serve_request(Gateway& gateway, HttpConnection& connection, const std::func
       throw HttpError(403, "the read-only token allows only GET and HEAD; send the one in the file 'token'");
     }
     on_authorized();
-    connection.go_on_while([&] { return gateway.access_of(request) != Gateway::Access::kNone; });
+    connection.go_on_while([&] { return is_sure() && gateway.access_of(request) != Gateway::Access::kNone; });
     route(gateway, connection, target, access);
   } catch (const ClientGone&) {
     throw;

@@ -62,7 +62,7 @@ class AcceptedConnection final : public Connection {
           --unanswered_;
           send(std::move(reply));
         },
-        weak_from_this());
+        weak_from_this(), secret());
   }
 
   size_t unanswered_ = 0;
@@ -85,7 +85,7 @@ std::shared_ptr<Incoming> make_incoming(Peer from, Charge charge, std::weak_ptr<
 }
 
 void serve_request(NetworkContext& context, Peer from, Frame request, std::function<void(Frame)> deliver,
-                   std::weak_ptr<const void> connection) {
+                   std::weak_ptr<const void> connection, std::string secret) {
   auto respond = [io = context.io, deliver = std::move(deliver), call = request.call,
                   charge = request.charge](Reply reply) {
     Frame frame = reply.error
@@ -96,6 +96,7 @@ void serve_request(NetworkContext& context, Peer from, Frame request, std::funct
   };
   const auto incoming = make_incoming(from, request.charge, std::move(connection), std::move(respond));
   incoming->body = std::move(request.body);
+  incoming->secret = std::move(secret);
   try {
     if (!context.handler) fail(Fault::kUnreachable, "the node is not serving yet");
     context.handler(incoming);

@@ -9,6 +9,6 @@ void serve_connection(NetworkContext& context, Socket socket);
 
 // Hands a request to the node's handler. `deliver` gets the reply once, on the network's thread.
 void serve_request(NetworkContext& context, Peer from, Frame request, std::function<void(Frame)> deliver,
-                   std::weak_ptr<const void> connection = {});
+                   std::weak_ptr<const void> connection = {}, std::string secret = {});
 
 }  // namespace prefixsort

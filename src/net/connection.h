@@ -80,6 +80,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Outbox& outbox() { return outbox_; }
   Peer peer() const { return handshake_ ? handshake_->peer() : peer_; }
   int64_t round_trip_ms() const { return round_trip_ms_; }
+  const std::string& secret() const { return secret_; }
   bool was_refused() const { return was_refused_; }
   bool established() const { return !handshake_; }
   bool is_inside_frame() const { return inside_frame_; }

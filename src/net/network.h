@@ -26,6 +26,8 @@ struct NetworkOptions {
   // If all are busy it waits, and its timeout starts once it is sent.
   size_t max_dialed_per_lane = SIZE_MAX;
   std::function<size_t()> node_count;  // if set, calls go round dead links through those nodes
+  // Whether to pass on, under this node's own token, a call that came under this one.
+  std::function<bool(const std::string&)> may_relay = [](const std::string&) { return true; };
   // While it is true, a client that has yet to get a reply is given up after seconds of silence.
   std::function<bool()> lacks_reply_room = [] { return false; };
 };
@@ -68,6 +70,7 @@ class Incoming {
   Peer from;
   Charge charge;
   std::string body;
+  std::string secret;  // that its connection was made with; none in a call to the node itself
   std::weak_ptr<const void> connection;         // expires when it closes; none in a call to the node itself
   std::shared_ptr<const void> kept_until_sent;  // set it before `answer`
 };

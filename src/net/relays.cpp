@@ -219,7 +219,7 @@ bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
     return false;
   }
   const auto target = static_cast<NodeId>(reader.varint());
-  if (relays_to(target)) {
+  if (relays_to(target) || !options_.may_relay(incoming->secret)) {
     incoming->answer(
         envelop(fmt::format("node {} has no sound link to node {} either", options_.self.node, target),
                 Outage::kSilence, Fault::kUnreachable, kNoNode, 0));

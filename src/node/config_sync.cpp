@@ -1,166 +1,211 @@
 #include "node/config_sync.h"
 
+#include <algorithm>
+
 #include "base/log.h"
-#include "catalog/config/config_bundle.h"
-#include "catalog/config/reloading.h"
+#include "catalog/boot_clock.h"
+#include "catalog/config/tokens.h"
 #include "protocol/calls.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
 
-pb::Request offer_of(pb::ConfigBundle bundle) {
+constexpr int64_t kAnswerMs = 2000;
+// Others get only what is left of a keeper's lease.
+constexpr int64_t kKeeperRenewalMs = 2000;
+
+pb::Request request_of(pb::ConfigExchange offer) {
   pb::Request request;
-  *request.mutable_exchange_config()->mutable_bundle() = std::move(bundle);
+  *request.mutable_exchange_config() = std::move(offer);
   return request;
 }
 
-// Changes that no keeper has agreed to count only if they were made on top of what this host has.
-bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own) {
-  const bool is_from_stale_copy = bundle.confirmed() == 0 && own.ancestors().empty() &&
-                                  !bundle.ancestors().empty() && !includes(bundle, own.cluster_file()) &&
-                                  bundle.revision() < own.revision() + bundle.ancestors_size();
-  return outranks(bundle, own) && !is_from_stale_copy;
+bool has_files(const pb::ConfigExchange& offer) { return !offer.bundle().cluster_file().empty(); }
+
+// A revision's number counts only if a command gave it. Otherwise it takes a lease to overrule a bundle.
+bool prevails(const pb::ConfigExchange& offer, const pb::ConfigBundle& other) {
+  if (replaces(offer.bundle(), other)) return true;
+  return offer.current_ms() > 0 && offer.bundle().checksum() != other.checksum() &&
+         (!is_from_command(other) || outranks(offer.bundle(), other));
 }
 
-// This node runs on its file, which a revision that was made from the record would silently undo.
-void refuse_to_undo_edit(const ConfigFolder& folder, const pb::ConfigBundle& next) {
-  if (includes(folder.bundle(), folder.text()) || includes(next, folder.text())) return;
-  fail(Fault::kFailed,
-       "its {} has an edit that has not been sent: run `prefixsort cluster sync` on that host",
-       folder.cluster().path.string());
-}
-
-void take(ConfigFolder& folder, const pb::ConfigBundle& bundle) {
-  if (bundle.cluster_file().empty() || folder.cluster().local) return;
-  if (bundle.checksum() == folder.bundle().checksum()) return folder.install_under_edit(bundle);
-  if (replaces(bundle, folder.bundle())) folder.install(bundle);
-}
-
-void take_agreed(ClusterWatch& watch, ConfigFolder& folder, const pb::ConfigBundle& bundle) {
-  const bool is_news = replaces(bundle, folder.bundle());
-  try {
-    take(folder, bundle);
-  } catch (const std::exception&) {
-    if (!is_news) throw;
-    watch.note_revision(bundle.revision());
-    // Or it could not call an added node, which may lead.
-    if (is_intact(bundle)) watch.follow(ClusterFile::parse(folder.cluster().path, bundle.cluster_file()));
-    throw;
-  }
-  watch.poll();
-  if (is_news) watch.note_revision(bundle.revision());
-}
-
-// Takes what a node has answered with.
-void take(ClusterWatch& watch, const pb::ConfigBundle& bundle) {
-  if (bundle.cluster_file().empty()) return;
-  ConfigFolder folder(watch.get()->path);
-  take_agreed(watch, folder, bundle);
+bool is_keeper(const ClusterFile& cluster, NodeId node) {
+  return std::ranges::count(cluster.keepers, node) > 0;
 }
 
 }  // namespace
 
-pb::ConfigBundle ConfigSync::own_summary() {
-  const auto cluster = node_.cluster.get();
+pb::ConfigExchange ConfigSync::own_offer(bool with_files) const {
+  pb::ConfigExchange offer;
+  offer.set_current_ms(agreed_.current_ms());
+  const auto state = agreed_.get();
+  *offer.mutable_bundle() = with_files ? state->bundle : summary_of(state->bundle);
+  return offer;
+}
+
+bool ConfigSync::needs_disk(const pb::ConfigExchange& offer) {
+  return offer.claim().revision() != 0 || has_files(offer) || !offer.has_bundle();
+}
+
+void ConfigSync::consider(const pb::ConfigExchange& offer) {
+  if (!has_files(offer)) return;
   const std::scoped_lock lock(mutex_);
-  if (std::vector<uint64_t> versions = file_versions(bundle_files(*cluster)); versions != versions_) {
-    summary_ = without_files(ConfigFolder(cluster->path).bundle());
-    versions_ = std::move(versions);
-  }
-  return summary_;
+  if (prevails(offer, agreed_.get()->bundle)) agreed_.take(offer.bundle());
 }
 
 pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
-  const pb::ConfigBundle& theirs = offer.bundle();
-  pb::ConfigExchange answer;
-  // The usual case, which must be cheap for the leader of thousands.
-  if (!offer.has_claim() && theirs.cluster_file().empty() && offer.has_bundle()) {
-    *answer.mutable_bundle() = own_summary();
-    if (!outranks(answer.bundle(), theirs)) return answer;
-  }
-  const Path path = node_.cluster.get()->path;
-  ConfigFolder folder(path);
-  // A claim of no revision asks for the file itself, with any edit.
+  const bool is_local = agreed_.cluster()->local;
+  if (is_local && needs_disk(offer)) agreed_.follow_files();
+  // A claim of no revision asks for the cluster file alone.
   if (offer.has_claim() && offer.claim().revision() == 0) {
-    answer.mutable_bundle()->set_cluster_file(folder.text());
+    pb::ConfigExchange answer;
+    answer.mutable_bundle()->set_cluster_file(agreed_.get()->bundle.cluster_file());
     return answer;
   }
-  if (offer.has_claim() && theirs.cluster_file().empty()) refuse_to_undo_edit(folder, theirs);
-  *answer.mutable_claim() = folder.claim(offer.claim());
-  if (!offer.has_claim() && !theirs.cluster_file().empty() && theirs.confirmed() == theirs.revision()) {
-    take_agreed(node_.cluster, folder, theirs);
-  } else if (!offer.has_claim() || answer.claim().command() == offer.claim().command()) {
-    take(folder, theirs);
+  // Without a lease, the caller's token may have ended. One that has the latest can learn nothing here.
+  const bool is_trusted = agreed_.is_current() ? proves_any(offer, agreed_.get()->tokens)
+                                               : proves_any(offer, {latest_token(agreed_.get()->bundle)});
+  if (!needs_disk(offer)) {
+    pb::ConfigExchange answer = own_offer(false);
+    return is_trusted && prevails(answer, offer.bundle()) ? own_offer(true) : answer;
   }
-  // The command may be cut off from the leader, or be killed before it gets there.
-  if (offer.has_claim()) next_ms_ = 0;
-  const bool is_news = !offer.has_bundle() || outranks(folder.bundle(), theirs);
-  *answer.mutable_bundle() = is_news ? folder.bundle() : without_files(folder.bundle());
-  if (theirs.cluster_file().empty()) return answer;
-  check_secrets(folder.cluster());
-  node_.cluster.poll();
-  if (node_.cluster.get()->revision != folder.cluster().revision)
-    fail(Fault::kFailed, "it cannot change to revision {} of {} while it runs: restart it",
-         folder.cluster().revision, path.string());
+  if (!is_trusted)
+    fail(Fault::kFailed,
+         "it cannot reach most keepers, and until then takes only the latest token: start them, or run this "
+         "on a host");
+  pb::ConfigClaim claim;
+  if (!is_local && has_files(offer) && !offer.has_claim()) {
+    consider(offer);
+    // An earlier try may have failed to store it.
+    const std::scoped_lock lock(mutex_);
+    if (const auto own = agreed_.get(); own->bundle.checksum() == offer.bundle().checksum())
+      agreed_.take(own->bundle);
+  } else if (!is_local) {
+    const std::scoped_lock lock(mutex_);
+    claim = grant_claim(*agreed_.cluster(), offer.claim());
+    if (has_files(offer) && claim.command() == offer.claim().command() &&
+        replaces(offer.bundle(), agreed_.get()->bundle)) {
+      agreed_.take(offer.bundle());
+      next_ms_ = 0;  // the command may be killed before it has told the others
+    }
+  }
+  if (has_files(offer)) check_secrets(*agreed_.cluster());
+  pb::ConfigExchange answer =
+      own_offer(!offer.has_bundle() || outranks(agreed_.get()->bundle, offer.bundle()));
+  *answer.mutable_claim() = claim;
   return answer;
 }
 
-void ConfigSync::step(NodeId leader) {
-  constexpr int64_t kHeartbeatsPerCheck = 25;
-  const auto cluster = node_.cluster.get();
-  finish_install(*cluster);  // of a command that was run in this folder
+// The peer may have missed a rotation. It cannot fetch that from keepers which need it for their own lease.
+void ConfigSync::send_under_old_token(NodeId peer) {
+  const auto state = agreed_.get();
+  if (state->tokens.size() < 2 || agreed_.is_current()) return;
+  Network network({.secrets = [&] { return std::vector{state->tokens[1]}; },
+                   .tls = state->cluster.tls,
+                   .address_of = [&](NodeId node) { return state->cluster.nodes.at(node).address; }});
+  call<pb::ConfigExchange>(network, peer, request_of(with_proofs(own_offer(true), state->tokens)),
+                           {.timeout_ms = kAnswerMs});
+}
+
+void ConfigSync::weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally& tally) try {
+  if (reply.refused) send_under_old_token(peer);
+  if (reply.error) throw Error(*reply.error);
+  const auto answer = parse<pb::ConfigExchange>(reply.body);
+  const bool votes = is_keeper(*agreed_.cluster(), peer);
+  tally.answers += votes ? 1 : 0;
+  consider(answer);
+  const auto own = agreed_.get();
+  const bool is_ahead = prevails(own_offer(false), answer.bundle());
+  if (is_ahead)
+    network_.call(peer, request_of(with_proofs(own_offer(true), own->tokens)).SerializeAsString(),
+                  {{}, silence_limit_ms(own->cluster.nodes.size()), Lane::kControl}, [](const Reply&) {});
+  if (own->bundle.checksum() != answer.bundle().checksum() && !replaces(own->bundle, answer.bundle())) return;
+  tally.consents += votes ? 1 : 0;
+  agreed_.extend_lease(asked_ms + answer.current_ms());
+  // Keepers that went by one another's leases would only see them run down.
+  tally.has_renewed |= !is_keeper(own->cluster, self_) &&
+                       2 * answer.current_ms() > secrets_lease_ms(own->cluster.nodes.size());
+} catch (const std::exception& error) {
+  if (fault_of(error) != Fault::kUnreachable) log("cluster_file_not_shared", "{}", error.what());
+}
+
+// Returns as soon as the lease is renewed.
+bool ConfigSync::renew(const Ids& peers, int64_t timeout_ms) {
+  const int64_t asked_ms = boot_ms();
+  const auto before = agreed_.get();
+  const ClusterFile& cluster = before->cluster;
+  const pb::Request request = request_of(with_proofs(own_offer(false), before->tokens));
+  Calls calls(network_, [] {});
+  for (const NodeId peer : std::set<NodeId>(peers.begin(), peers.end()))
+    if (peer != self_ && peer < cluster.nodes.size())
+      calls.start(peer, peer, request, {{}, timeout_ms, Lane::kControl});
+  const size_t own_vote = is_keeper(cluster, self_) ? 1 : 0;
+  Tally tally{.answers = own_vote, .consents = own_vote};
+  while (calls.in_flight() > 0 && !tally.has_renewed) {
+    const Calls::Finished finished = calls.next();
+    weigh(static_cast<NodeId>(finished.tag), finished.reply, asked_ms, tally);
+    // Another bundle may name other keepers.
+    if (const auto now = agreed_.get(); now->bundle.checksum() != before->bundle.checksum())
+      return tally.has_renewed ||
+             renew({now->cluster.keepers.begin(), now->cluster.keepers.end()}, timeout_ms);
+    if (2 * tally.consents <= cluster.keepers.size()) continue;
+    agreed_.extend_lease(asked_ms + secrets_lease_ms(cluster.nodes.size()));
+    tally.has_renewed = true;
+  }
+  is_disputed_ = !tally.has_renewed && 2 * tally.answers > cluster.keepers.size();
+  return tally.has_renewed;
+}
+
+void ConfigSync::catch_up() {
+  const auto cluster = agreed_.cluster();
+  if (cluster->local) return agreed_.follow_files();
+  renew({cluster->keepers.begin(), cluster->keepers.end()}, kAnswerMs);
+}
+
+void ConfigSync::step(const Office& office) {
+  const int64_t began_ms = boot_ms();
+  if (began_ms < next_ms_) return;
+  const auto cluster = agreed_.cluster();
   const size_t nodes = cluster->nodes.size();
-  // The leader may be a node that this file does not have yet, or be gone with no successor.
-  const NodeId peer = leader < nodes && !has_missed_ ? leader : static_cast<NodeId>(random_id() % nodes);
+  next_ms_ = began_ms + jittered(heartbeat_ms(nodes) / 2);
+  if (cluster->local) return agreed_.follow_files();
+
+  const bool leads = office.leader == self_;
+  const bool asks_all = leads || is_keeper(*cluster, self_);
+  Ids peers(cluster->keepers.begin(), cluster->keepers.end());
+  if (office.leader < nodes) peers.push_back(office.leader);
+  const NodeId informant = informant_ != kNoNode ? informant_ : peers[random_id() % peers.size()];
+  if (!asks_all) peers = {informant};
+  // The keepers may be others by now.
+  if (!agreed_.is_current()) peers.push_back(random_id() % nodes);
+  renew(peers, asks_all ? silence_limit_ms(kKeeperPace) : silence_limit_ms(nodes));
+  // A cluster serves without most of the file's keepers after `recover`, or before added ones have started.
+  if (office.is_held() && !is_disputed_) agreed_.extend_lease(began_ms + secrets_lease_ms(nodes));
+
+  const bool is_fresh = 2 * agreed_.current_ms() > secrets_lease_ms(nodes);
+  informant_ = is_fresh ? informant : kNoNode;
+  if (is_fresh && next_ms_ != 0)
+    next_ms_ = began_ms + (asks_all ? kKeeperRenewalMs : secrets_lease_ms(nodes) / 4);
   // One that seems absent may run, on a file so old that it names no node to ask.
-  Ids peers = leader == node_.self.node ? long_absent_() : Ids{peer};
-  std::erase(peers, node_.self.node);
-  if (peers.empty() || steady_ms() < next_ms_) return;
-  const auto wait_heartbeats = [&](int64_t count) {
-    next_ms_ = steady_ms() + count * heartbeat_gap_ms(nodes);
-  };
-  wait_heartbeats(leader == node_.self.node ? kHeartbeatsPerCheck : 1);
-  const CallOptions options{{}, silence_limit_ms(nodes), Lane::kControl};
-  const pb::ConfigBundle own = own_summary();
-  has_missed_ = true;
-  Calls calls(node_.network, [] {});
-  for (const NodeId one : peers) calls.start(one, static_cast<NodeId>(one), offer_of(own), options);
-  while (calls.in_flight() > 0) {
-    try {
-      const Calls::Finished answer = calls.next_success();
-      has_missed_ = false;
-      const pb::ConfigBundle theirs = parse<pb::ConfigExchange>(answer.reply.body).bundle();
-      if (outranks(own, theirs)) {
-        const pb::Request whole = offer_of(ConfigFolder(cluster->path).bundle());
-        call<pb::ConfigExchange>(node_.network, static_cast<NodeId>(answer.tag), whole, options);
-      }
-      take(node_.cluster, theirs);
-      if (next_ms_ != 0) wait_heartbeats(kHeartbeatsPerCheck);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kUnreachable) log("cluster_file_not_shared", "{}", error.what());
-    }
+  if (const Ids absent = leads ? office.long_absent() : Ids(); !absent.empty())
+    ask(absent[random_id() % absent.size()]);
+  // A command may have been cut short in this folder, or the operator may have copied a later one here.
+  if (finish_install(*cluster) || !agreed_.is_current()) {
+    pb::ConfigExchange cached;
+    *cached.mutable_bundle() = ConfigFolder(cluster->path).bundle();
+    consider(cached);
   }
 }
 
-bool catch_up_with_keepers(Network& network, ClusterWatch& watch) try {
-  constexpr int64_t kAnswerMs = 2000;
-  const ClusterFile cluster = *watch.get();
-  if (cluster.local) return true;
-  const pb::Request request = offer_of(without_files(ConfigFolder(cluster.path).bundle()));
-  Calls calls(network, [] {});
-  for (const NodeId keeper : cluster.keepers)
-    calls.start(keeper, keeper, request, {{}, kAnswerMs, Lane::kControl});
-  size_t answers = 0;
-  for (size_t open = cluster.keepers.size(); open > 0 && 2 * answers <= cluster.keepers.size(); --open) {
-    const Reply reply = calls.next().reply;
-    if (reply.error) continue;
-    take(watch, parse<pb::ConfigExchange>(reply.body).bundle());
-    ++answers;
-  }
-  return !watch.is_behind();
-} catch (const std::exception& error) {
-  log("cluster_file_not_shared", "{}", error.what());
-  return false;
+// Levels the two nodes' bundles.
+void ConfigSync::ask(NodeId peer) {
+  const int64_t asked_ms = boot_ms();
+  Calls calls(network_, [] {});
+  calls.start(peer, peer, request_of(with_proofs(own_offer(false), agreed_.get()->tokens)),
+              {{}, kAnswerMs, Lane::kControl});
+  Tally ignored;
+  weigh(peer, calls.next().reply, asked_ms, ignored);
 }
 
 }  // namespace prefixsort

@@ -4,39 +4,60 @@
 #include <functional>
 #include <mutex>
 
-#include "node/context.h"
+#include "catalog/config/agreed_config.h"
+#include "net/network.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
 
-// Keeps this host's cluster file and secrets level with the other hosts'. Commands send each change to all
-// nodes, so this is for those that were down or cut off then.
+// A node's part in the agreement on the cluster file and secrets: it answers the commands of
+// cluster/edit.cpp, fetches what it has missed, and renews its lease. Thread-safe, but for `step`.
+//
+// A lease counts from the moment at which the node asked. It is given by most keepers having nothing later,
+// or by one node that passes on what is left of its own.
 class ConfigSync {
  public:
-  ConfigSync(NodeContext& node, std::function<Ids()> long_absent)
-      : node_(node), long_absent_(std::move(long_absent)) {}
+  ConfigSync(AgreedConfig& agreed, Network& network, NodeId self)
+      : agreed_(agreed), network_(network), self_(self) {}
 
-  // Takes the offer if it is newer, and answers with this host's bundle. Throws unless the node then runs
-  // with that. Thread-safe.
+  // Takes the offer if it prevails, and answers with this node's bundle. Throws if it cannot be stored.
   pb::ConfigExchange exchange(const pb::ConfigExchange& offer);
-  // Now and then compares revisions with the leader, or with any node if none answers. The leader does so
-  // with those that it does not hear from. Blocks.
-  void step(NodeId leader);
+  static bool needs_disk(const pb::ConfigExchange& offer);
+
+  // Asks the keepers. Returns once most have answered, or after two seconds.
+  void catch_up();
+  // Whether most keepers have answered lately, but not with the bundle that this node runs.
+  bool is_disputed() const { return is_disputed_; }
+
+  struct Office {
+    NodeId leader = kNoNode;
+    std::function<bool()> is_held;     // by this node, whose term has surely not run out
+    std::function<Ids()> long_absent;  // as the leader last said
+  };
+  // Renews the lease when that is due. Blocks.
+  void step(const Office& office);
 
  private:
-  pb::ConfigBundle own_summary();
+  struct Tally {
+    size_t answers = 0;  // of keepers
+    size_t consents = 0;
+    bool has_renewed = false;
+  };
 
-  NodeContext& node_;
-  std::function<Ids()> long_absent_;
+  pb::ConfigExchange own_offer(bool with_files) const;
+  void consider(const pb::ConfigExchange& offer);
+  bool renew(const Ids& peers, int64_t timeout_ms);
+  void weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally& tally);
+  void ask(NodeId peer);
+  void send_under_old_token(NodeId peer);
+
+  AgreedConfig& agreed_;
+  Network& network_;
+  const NodeId self_;
+  std::mutex mutex_;  // for claims, and for taking bundles
+  std::atomic<bool> is_disputed_ = false;
   std::atomic<int64_t> next_ms_ = 0;
-  bool has_missed_ = false;  // the last step got no answer
-  std::mutex mutex_;
-  std::vector<uint64_t> versions_;  // of the files that `summary_` was read from
-  pb::ConfigBundle summary_;
+  NodeId informant_ = kNoNode;  // who last passed on a lease
 };
-
-// Takes any newer bundle from the keepers. Returns once most have answered, or after two seconds.
-// False if this host's folder cannot be read, or cannot take it.
-bool catch_up_with_keepers(Network& network, ClusterWatch& watch);
 
 }  // namespace prefixsort

@@ -1,5 +1,6 @@
 #include "node/context.h"
 
+#include "catalog/config/agreed_config.h"
 #include "catalog/config/tokens.h"
 
 namespace prefixsort {
@@ -12,21 +13,23 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
       store(file.nodes[id].dir, name),
       buffers{static_cast<int64_t>(limits.spill_bytes), limits.chunk_bytes, store.scratch(),
               limits.merge_bytes, static_cast<int64_t>(limits.spill_bytes / 8)},
-      network({.self = self,
-               .listen = file.nodes[id].address,
-               .secrets = watch_tokens(file.token_file()),
-               .tls = file.tls,
-               .address_of =
-                   [this](NodeId node) {
-                     const auto now = cluster.get();
-                     if (node >= now->nodes.size()) {
-                       fail(Fault::kUnreachable, "{} lacks a newer node; it fetches the new one shortly",
-                            now->path.string());
-                     }
-                     return now->nodes[node].address;
-                   },
-               .node_count = [this] { return cluster.get()->nodes.size(); },
-               .lacks_reply_room = [this] { return reply_room.has_waiters(); }}) {}
+      network(
+          {.self = self,
+           .listen = file.nodes[id].address,
+           .secrets = tokens_of(file),
+           .tls = file.tls,
+           .address_of =
+               [this](NodeId node) {
+                 const auto now = cluster.get();
+                 if (node >= now->nodes.size()) {
+                   fail(Fault::kUnreachable, "{} lacks a newer node; it fetches the new one shortly",
+                        now->path.string());
+                 }
+                 return now->nodes[node].address;
+               },
+           .node_count = [this] { return cluster.get()->nodes.size(); },
+           .may_relay = [agreed = file.agreed](const std::string& token) { return agreed->accepts(token); },
+           .lacks_reply_room = [this] { return reply_room.has_waiters(); }}) {}
 
 pb::Receipt NodeContext::receipt(const pb::FileName& file) const {
   pb::Receipt receipt = store.receipt(file);

@@ -10,7 +10,6 @@
 #include "base/log.h"
 #include "base/usage.h"
 #include "catalog/config/config_bundle.h"
-#include "node/config_sync.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
@@ -135,7 +134,15 @@ Ids Membership::long_absent() {
   return to_ids(parse<pb::IdSet>(heartbeat_answer_));
 }
 
-// A node that cannot goes on with the last that it read, which the others and the clients may no longer have.
+void Membership::renew_config() {
+  const auto is_held = [this] {
+    const std::lock_guard lock(mutex_);
+    return own_leader_ && own_leader_->running() && own_term_->holds();
+  };
+  config_.step({.leader = leader_, .is_held = is_held, .long_absent = [this] { return long_absent(); }});
+}
+
+// A node that cannot goes on with the last certificate that it read, which etcd may no longer trust.
 bool Membership::can_read_secrets(const ClusterFile& cluster) {
   constexpr int64_t kCheckGapMs = 1000;
   if (steady_ms() < next_secrets_check_ms_) return reads_secrets_;
@@ -154,8 +161,7 @@ void Membership::follow_election() {
   if (stopping_) return;
   const auto cluster = node_.cluster.get();
   const int64_t period_ms = heartbeat_ms(pace(*cluster));
-  if (can_read_secrets(*cluster) && !node_.cluster.is_behind() && own_leader_ && own_leader_->running())
-    return;
+  if (can_read_secrets(*cluster) && own_leader_ && own_leader_->running()) return;
   // After stepping down, leave the first turn to the others.
   if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
@@ -196,8 +202,8 @@ bool Membership::may_campaign(const ClusterFile& cluster) const {
   const NodeConfig& self = cluster.nodes[node_.self.node];
   const bool defers = departed_ == kNoNode && cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
-  return !self.drained && !hang_watch().hangs(Storage::kOwn) && reads_secrets_ &&
-         !node_.cluster.is_behind() && steady_ms() >= next_campaign_ms_ &&
+  return !self.drained && !hang_watch().hangs(Storage::kOwn) && reads_secrets_ && !config_.is_disputed() &&
+         steady_ms() >= next_campaign_ms_ &&
          (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(pace(cluster)));
 }
 
@@ -206,7 +212,8 @@ bool Membership::campaign(int64_t silence_ms) {
   if (!term) return false;
   log("elected", "{} leads, in epoch {}", node_.name, term->epoch());
   // It may have been down or cut off when a node was last added, retired or taken back.
-  if (!catch_up_with_keepers(node_.network, node_.cluster)) {
+  config_.catch_up();
+  if (config_.is_disputed()) {
     next_campaign_ms_ = steady_ms() + (4 * silence_ms);
     return false;
   }
@@ -219,7 +226,8 @@ bool Membership::campaign(int64_t silence_ms) {
                   .silent_leader = silent ? last_leader_ : departed_.load(),
                   .long_absent = long_absent(),
                   .buffers = node_.buffers};
-  replace_own_leader(std::make_unique<Leader>(std::move(host), std::move(term)));
+  const Catalog::Term* held = term.get();
+  replace_own_leader(std::make_unique<Leader>(std::move(host), std::move(term)), held);
   return true;
 }
 
@@ -274,8 +282,9 @@ void Membership::note_hand_over(NodeId from, const pb::HandOver& news) {
   }
 }
 
-void Membership::replace_own_leader(std::unique_ptr<Leader> leader) {
+void Membership::replace_own_leader(std::unique_ptr<Leader> leader, const Catalog::Term* term) {
   const std::lock_guard lock(mutex_);
+  own_term_ = term;
   own_leader_.swap(leader);  // the old one is destroyed after the lock is released
 }
 

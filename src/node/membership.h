@@ -5,6 +5,7 @@
 
 #include "catalog/catalog.h"
 #include "leader/leader.h"
+#include "node/config_sync.h"
 #include "node/context.h"
 #include "node/origin/bottleneck.h"
 
@@ -14,11 +15,13 @@ namespace prefixsort {
 // election when there is none. Only then does a node talk to etcd.
 class Membership {
  public:
-  Membership(NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
+  Membership(NodeContext& node, Catalog& catalog, ConfigSync& config)
+      : node_(node), catalog_(catalog), config_(config) {}
 
   // Call each from a thread of its own, so that a slow etcd cannot hold up heartbeats.
   void send_heartbeat();
   void follow_election();
+  void renew_config();
 
   // Gives up office for good, if this node has it, and returns once the others know who has taken over.
   void hand_over();
@@ -45,10 +48,11 @@ class Membership {
   pb::Heartbeat take_heartbeat();
   bool campaign(int64_t silence_ms);
   size_t tell_all(const pb::HandOver& news);
-  void replace_own_leader(std::unique_ptr<Leader> leader);
+  void replace_own_leader(std::unique_ptr<Leader> leader, const Catalog::Term* term = nullptr);
 
   NodeContext& node_;
   Catalog& catalog_;
+  ConfigSync& config_;
   std::atomic<NodeId> leader_ = kNoNode;
   // When the last heartbeat that got an answer was sent.
   std::atomic<int64_t> answered_ms_ = 0;
@@ -75,6 +79,7 @@ class Membership {
   std::string heartbeat_answer_;  // the last; see LeaderEnv
   std::mutex mutex_;
   std::unique_ptr<Leader> own_leader_;
+  const Catalog::Term* own_term_ = nullptr;  // which that owns
 };
 
 }  // namespace prefixsort

@@ -63,7 +63,7 @@ Read within_room(Read read, const ReplyRoom& room, const Incoming& call) {
 
 }  // namespace
 
-Node::Node(const ClusterFile& cluster, NodeId id)
+Node::Node(AgreedConfig& agreed, const ClusterFile& cluster, NodeId id)
     : context_(cluster, id),
       catalog_({.cluster = [this] { return context_.cluster.get(); },
                 .self = id,
@@ -79,7 +79,9 @@ Node::Node(const ClusterFile& cluster, NodeId id)
                       // keepers.
                       context_.network.call(peer, request.SerializeAsString(), {charge, timeout_ms, lane},
                                             std::move(done));
-                    }}) {
+                    }}),
+      config_sync_(agreed, context_.network, id),
+      gate_(agreed, context_.network, id) {
   context_.network.serve([this](const Call& call) { receive(call); });
 }
 
@@ -91,19 +93,13 @@ void Node::run() {
     repeat(tick, [&] {
       backlog_.age(tick.count());
       loaders_.look();
+      gate_.tick();
       catalog_.poll_keepers();
       membership_.send_heartbeat();
     });
   });
-  const std::jthread elections([&] {
-    repeat(tick, [&] {
-      context_.cluster.poll();
-      membership_.follow_election();
-    });
-  });
-  std::jthread sharing;
-  if (!context_.cluster.get()->local)
-    sharing = std::jthread([&] { repeat(1s, [&] { config_sync_.step(membership_.leader()); }); });
+  const std::jthread elections([&] { repeat(tick, [&] { membership_.follow_election(); }); });
+  const std::jthread renewals([&] { repeat(tick, [&] { membership_.renew_config(); }); });
   // A check can take minutes, and neither it nor the probe may wait for other upkeep.
   const std::jthread probing([&] { repeat(1s, [&] { context_.store.watch_disk(); }); });
   Scrubber scrubber(context_, catalog_);
@@ -202,10 +198,14 @@ void Node::answer_on(Workers& workers, const Call& call, Work work, bool is_repa
                target < cluster->nodes.size() ? cluster->nodes[target].machine : "");
 }
 
-void Node::receive(Call call) {
+void Node::receive(const Call& call) {
   membership_.hear(call->from);
+  const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
+  gate_.admit(*request, call, [=, this] { serve(call, request); });
+}
+
+void Node::serve(Call call, const std::shared_ptr<pb::Request>& request) {
   try {
-    const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
     if (request->epoch() != 0) check_epoch(request->epoch(), call->from.node);
     call = orders_.admit(*request, call);
     if (!call) return;
@@ -220,8 +220,8 @@ void Node::receive(Call call) {
     call->from.node == kNoNode&& is_read(*request)
         ? context_.reply_room.serve(call, is_transfer(*request), route)
         : route(call);
-  } catch (const Error& error) {
-    call->refuse(error);
+  } catch (const std::exception& error) {
+    call->refuse({fault_of(error), error.what()});
   }
 }
 
@@ -282,9 +282,12 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
     case pb::Request::kTakeSample:
       answer_on(sampling_, call, [=, this] { return take_sample(context_, job, request->take_sample()); });
       return true;
-    case pb::Request::kExchangeConfig:
-      answer_on(syncing_, call, [=, this] { return config_sync_.exchange(request->exchange_config()); });
+    case pb::Request::kExchangeConfig: {
+      const auto exchange = [=, this] { return config_sync_.exchange(request->exchange_config()); };
+      ConfigSync::needs_disk(request->exchange_config()) ? answer_on(configuring_, call, exchange)
+                                                         : answer(call, exchange);
       return true;
+    }
     case pb::Request::kHandOver:
       answer(call, [&] { membership_.note_hand_over(call->from.node, request->hand_over()); });
       return true;

@@ -6,6 +6,7 @@
 #include "node/membership.h"
 #include "node/origin/slice_server.h"
 #include "node/serving/exporter.h"
+#include "node/token_gate.h"
 #include "node/uploads/backlog.h"
 #include "node/uploads/loader_witness.h"
 #include "node/uploads/upload_watch.h"
@@ -16,7 +17,7 @@ namespace prefixsort {
 // It has no orderly shutdown, because it must be safe to kill at any moment anyway.
 class Node {
  public:
-  Node(const ClusterFile& cluster, NodeId id);
+  Node(AgreedConfig& agreed, const ClusterFile& cluster, NodeId id);
   [[noreturn]] void run();
   // If this node leads, lets another take over. Call it only before the process ends.
   void hand_over() { membership_.hand_over(); }
@@ -30,7 +31,8 @@ class Node {
   pb::Inventory take_inventory(const pb::GetInventory& request, NodeId leader);
   pb::AuditReply audit(uint64_t job, const pb::Audit& request);
   void give_back_memory();
-  void receive(Call call);
+  void receive(const Call& call);
+  void serve(Call call, const std::shared_ptr<pb::Request>& request);
   void answer_inventory(const Call& call, const pb::GetInventory& request);
   void check_epoch(uint64_t epoch, NodeId sender);
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
@@ -49,8 +51,9 @@ class Node {
   NodeContext context_;
   const std::string error_prefix_ = context_.name + ": ";
   Catalog catalog_;
-  Membership membership_{context_, catalog_};
-  ConfigSync config_sync_{context_, [this] { return membership_.long_absent(); }};
+  ConfigSync config_sync_;
+  TokenGate gate_;
+  Membership membership_{context_, catalog_, config_sync_};
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
   UploadWatch uploads_{context_};
@@ -77,6 +80,7 @@ class Node {
   Workers reads_{context_.limits.serving_threads};  // so that no look-up queues behind an upload
   Workers planning_{kJobsAtOnce};                   // waits for its parent's plan
   Workers records_{1};
+  Workers configuring_{1};
 };
 
 }  // namespace prefixsort

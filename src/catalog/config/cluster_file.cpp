@@ -240,9 +240,13 @@ void ClusterFile::check() const {
     fail(Fault::kUsage, "a node needs 1 to {} threads", kMostThreads);
 }
 
+bool ClusterFile::follows(const ClusterFile& earlier) const {
+  return std::ranges::mismatch(earlier.nodes, nodes, {}, &NodeConfig::name, &NodeConfig::name).in1 ==
+         earlier.nodes.end();
+}
+
 void ClusterFile::check_follows(const ClusterFile& earlier) const {
-  if (std::ranges::mismatch(earlier.nodes, nodes, {}, &NodeConfig::name, &NodeConfig::name).in1 !=
-      earlier.nodes.end())
+  if (!follows(earlier))
     fail(Fault::kUsage, "the new {} drops or reorders nodes; drain them instead", path.string());
 }
 

@@ -22,6 +22,8 @@ constexpr const char* kKeyName = "key.pem";
 constexpr const char* kTokenName = "token";
 constexpr const char* kReadOnlyTokenName = "read-only-token";
 
+class AgreedConfig;
+
 struct NodeConfig {
   std::string name;
   std::string machine;       // the failure domain
@@ -67,13 +69,16 @@ struct ClusterFile {
   // True if `cluster up` starts and stops the processes. Otherwise etcd runs under the nodes.
   bool local = false;
   std::set<Path> relative_paths;  // those of the roots and `secrets` that are written as relative ones
+  // In a node's process, where later revisions and the tokens come from. Others read them from the folder.
+  const AgreedConfig* agreed = nullptr;
 
   bool operator==(const ClusterFile&) const = default;
 
   // Checks everything, at least three machines included. Relative paths count from the file's folder.
   static ClusterFile load(const Path& path);
   static ClusterFile parse(const Path& path, const std::string& text);
-  void check_follows(const ClusterFile& earlier) const;  // throws kUsage if it drops or reorders nodes
+  bool follows(const ClusterFile& earlier) const;        // false if it drops or reorders nodes
+  void check_follows(const ClusterFile& earlier) const;  // throws kUsage then
   void check() const;                                    // what `load` checks; throws kUsage
   std::string text() const;                              // as it is stored; throws what `check` does
   void save();                                           // as the next revision

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "catalog/config/agreed_config.h"
 #include "catalog/config/reloading.h"
 
 namespace prefixsort {
@@ -13,30 +14,27 @@ ClusterWatch::ClusterWatch(ClusterFile file)
 
 std::shared_ptr<const ClusterFile> ClusterWatch::get() const {
   const std::lock_guard lock(mutex_);
-  return current_;
+  return current_->agreed != nullptr ? current_->agreed->cluster() : current_;
 }
 
 void ClusterWatch::poll() {
   const std::lock_guard polling(poll_mutex_);
-  const Path path = get()->path;
+  const auto last = get();
+  if (last->agreed != nullptr) return;
+  const Path& path = last->path;
   const std::vector<uint64_t> version = file_versions({path});
   if (std::exchange(version_, version) == version || !exists(path)) return;
   try {
     ClusterFile file = ClusterFile::load(path);
-    stored_revision_ = file.revision;
-    follow(std::move(file));
+    file.check_follows(*last);
+    if (file.revision < last->revision)
+      fail(Fault::kStale, "{} has revision {}, and this process has seen {}", path.string(), file.revision,
+           last->revision);
+    const std::lock_guard lock(mutex_);
+    current_ = std::make_shared<const ClusterFile>(std::move(file));
   } catch (const Error& problem) {
     log("cluster_file_ignored", "{}", problem.what());
   }
-}
-
-void ClusterWatch::follow(ClusterFile file) {
-  const std::lock_guard lock(mutex_);
-  file.check_follows(*current_);
-  if (file.revision < current_->revision)
-    fail(Fault::kStale, "{} has revision {}, and this process has seen {}", file.path.string(), file.revision,
-         current_->revision);
-  current_ = std::make_shared<const ClusterFile>(std::move(file));
 }
 
 }  // namespace prefixsort

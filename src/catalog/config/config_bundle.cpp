@@ -19,9 +19,9 @@ namespace {
 constexpr int kMostAncestors = 256;
 
 // In an order in which no token that stays valid is ever missing.
-std::vector<Path> shared_secrets(const ClusterFile& cluster) {
-  std::vector<Path> paths = {cluster.authority_file(), cluster.key_file(), cluster.certificate_file()};
-  for (const Path& token : {cluster.token_file(), cluster.read_only_token_file()})
+std::vector<Path> shared_secrets(const Path& folder) {
+  std::vector<Path> paths = {folder / kAuthorityName, folder / kKeyName, folder / kCertificateName};
+  for (const Path& token : {folder / kTokenName, folder / kReadOnlyTokenName})
     paths.insert(paths.end(), {token.string() + kOldEnding, token, token.string() + kNextEnding});
   return paths;
 }
@@ -48,15 +48,6 @@ void fill(pb::ConfigBundle& bundle, uint64_t revision, const std::string& text, 
   bundle.mutable_secrets()->insert(secrets.begin(), secrets.end());
 }
 
-void require_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
-  if (!is_intact(bundle)) fail(Fault::kCorrupt, "the sender's cluster file or secrets are damaged");
-  for (const Path& path :
-       {cluster.token_file(), cluster.authority_file(), cluster.key_file(), cluster.certificate_file()})
-    if (!bundle.secrets().contains(path.filename().string()))
-      fail(Fault::kMissing, "the sender has no {}: run this where all the secrets are",
-           path.filename().string());
-}
-
 bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
   const auto bare = [](const std::string& text) {
     return text.substr(0, text.find_last_not_of(" \r\n") + 1);
@@ -66,14 +57,9 @@ bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
          (!exists(cluster.token_file()) || bare(read_file(cluster.token_file())) == bare(found->second));
 }
 
-// Whether the cluster file is a later one of the record's cluster, as release 0.6.0 or an editor leaves it.
-bool is_ahead_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
-  return record.revision() < cluster.revision && is_intact(record) && has_token_of(cluster, record);
-}
-
 // The further tokens of a rotation that are on disk, although the record has none of that name.
 std::vector<Path> find_strays(const ClusterFile& cluster, const pb::ConfigBundle& record) {
-  std::vector<Path> paths = shared_secrets(cluster);
+  std::vector<Path> paths = shared_secrets(cluster.secrets);
   std::erase_if(paths, [&](const Path& path) {
     return (path.extension() != kOldEnding && path.extension() != kNextEnding) ||
            record.secrets().contains(path.filename().string()) || !exists(path);
@@ -81,26 +67,26 @@ std::vector<Path> find_strays(const ClusterFile& cluster, const pb::ConfigBundle
   return paths;
 }
 
-void write_if_changed(const Path& path, const std::string& bytes, unsigned mode = 0600) {
+}  // namespace
+
+void write_if_changed(const Path& path, const std::string& bytes, unsigned mode) {
   if (::access(path.c_str(), R_OK) != 0 || read_file(path) != bytes) write_for_owner(path, bytes, mode);
 }
 
-void write_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
-  if (!exists(cluster.secrets)) {
-    make_folder(cluster.secrets);
-    permissions(cluster.secrets, std::filesystem::perms::owner_all);
+void write_secrets(const Path& folder, const pb::ConfigBundle& bundle) {
+  if (!exists(folder)) {
+    make_folder(folder);
+    permissions(folder, std::filesystem::perms::owner_all);
   }
-  for (const Path& path : shared_secrets(cluster)) {
+  for (const Path& path : shared_secrets(folder)) {
     const auto found = bundle.secrets().find(path.filename().string());
     if (found != bundle.secrets().end()) {
       write_if_changed(path, found->second);
     } else if (remove(path)) {
-      sync_folder(cluster.secrets);
+      sync_folder(folder);
     }
   }
 }
-
-}  // namespace
 
 bool is_intact(const pb::ConfigBundle& bundle) {
   pb::ConfigBundle again;
@@ -108,8 +94,26 @@ bool is_intact(const pb::ConfigBundle& bundle) {
   return again.checksum() == bundle.checksum() && bundle.confirmed() <= bundle.revision();
 }
 
+void require_whole(const pb::ConfigBundle& bundle) {
+  if (!is_intact(bundle)) fail(Fault::kCorrupt, "the sender's cluster file or secrets are damaged");
+  for (const char* name : {kTokenName, kAuthorityName, kKeyName, kCertificateName})
+    if (!bundle.secrets().contains(name))
+      fail(Fault::kMissing, "the sender has no {}: run this where all the secrets are", name);
+}
+
+bool is_from_command(const pb::ConfigBundle& bundle) { return !bundle.ancestors().empty(); }
+
 bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other) {
   return std::pair(one.confirmed(), one.revision()) > std::pair(other.confirmed(), other.revision());
+}
+
+bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own) {
+  // Changes that no keeper has agreed to count only if they were made on top of what the node has.
+  const bool is_from_stale_copy = bundle.confirmed() == 0 && !is_from_command(own) &&
+                                  !bundle.cluster_file().empty() && !own.cluster_file().empty() &&
+                                  !includes(bundle, own.cluster_file()) &&
+                                  bundle.revision() < own.revision() + bundle.ancestors_size();
+  return is_from_command(bundle) && outranks(bundle, own) && !is_from_stale_copy;
 }
 
 bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file) {
@@ -121,7 +125,7 @@ pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edit
                              const ClusterFile& cluster, const Secrets& secrets) {
   pb::ConfigBundle next;
   fill(next, cluster.revision, cluster.text(), secrets);
-  require_secrets(cluster, next);
+  require_whole(next);
   next.set_confirmed(base.confirmed());
   next.mutable_ancestors()->Add(base.ancestors().end() - std::min(base.ancestors_size(), kMostAncestors),
                                 base.ancestors().end());
@@ -130,10 +134,21 @@ pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edit
   return next;
 }
 
-pb::ConfigBundle without_files(pb::ConfigBundle bundle) {
-  bundle.clear_cluster_file();
-  bundle.clear_secrets();
-  bundle.clear_ancestors();
+pb::ConfigBundle summary_of(const pb::ConfigBundle& bundle) {
+  pb::ConfigBundle summary;
+  summary.set_revision(bundle.revision());
+  summary.set_checksum(bundle.checksum());
+  summary.set_confirmed(bundle.confirmed());
+  if (is_from_command(bundle)) summary.add_ancestors(*bundle.ancestors().rbegin());
+  return summary;
+}
+
+pb::ConfigBundle read_bundle(const ClusterFile& cluster, const std::string& text) {
+  Secrets secrets;
+  for (const Path& path : shared_secrets(cluster.secrets))
+    if (exists(path)) secrets[path.filename()] = read_file(path);
+  pb::ConfigBundle bundle;
+  fill(bundle, ClusterFile::parse(cluster.path, text).revision, text, secrets);
   return bundle;
 }
 
@@ -150,7 +165,10 @@ ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster
     read();
   }
   // As when an editor has saved what it had opened before the last change came.
-  if (cluster_.revision < bundle_.revision()) install(pb::ConfigBundle(bundle_));
+  if (is_edited() &&
+      (cluster_.revision < bundle_.revision() ||
+       cluster_.nodes.size() < ClusterFile::parse(cluster_path, bundle_.cluster_file()).nodes.size()))
+    install(pb::ConfigBundle(bundle_));
 }
 
 void ConfigFolder::read() {
@@ -158,26 +176,25 @@ void ConfigFolder::read() {
   cluster_ = ClusterFile::parse(cluster_.path, text_);
   auto record = read_message<pb::ConfigBundle>(record_file(cluster_));
   if (cluster_.local && record && record->revision() <= cluster_.revision) record.reset();
-  // A later file, or another cluster's, may have been copied here without a record.
-  has_record_ = record && record->revision() >= cluster_.revision && has_token_of(cluster_, *record) &&
-                is_intact(*record) &&
+  // Another cluster's files may have been copied here without their record.
+  has_record_ = record && has_token_of(cluster_, *record) && is_intact(*record) &&
                 ClusterFile::parse(cluster_.path, record->cluster_file()).revision == record->revision();
   const bool is_new = record && record->cluster_file().empty() && cluster_.revision <= 1;
   is_as_created_ = is_new && includes(*record, text_);
-  const bool is_ahead = record && is_ahead_of(cluster_, *record);
-  before_unrecorded_edit_.reset();
-  if (is_ahead || (is_new && !is_as_created_)) before_unrecorded_edit_ = record->cluster_file();
-  strays_ = has_record_ || is_new || is_ahead ? find_strays(cluster_, *record) : std::vector<Path>();
-  bundle_.Clear();
-  if (has_record_) return bundle_.Swap(&*record);
-  Secrets secrets;
-  for (const Path& path : shared_secrets(cluster_))
-    if (exists(path)) secrets[path.filename()] = read_file(path);
-  fill(bundle_, cluster_.revision, text_, secrets);
+  is_first_edit_ = is_new && !is_as_created_;
+  strays_ = has_record_ || is_new ? find_strays(cluster_, *record) : std::vector<Path>();
+  bundle_ = has_record_ ? *record : read_bundle(cluster_, text_);
+}
+
+pb::ConfigBundle ConfigFolder::as_earlier_releases_ran_it() const {
+  if (cluster_.revision <= bundle_.revision()) return bundle_;
+  pb::ConfigBundle bundle = read_bundle(cluster_, text_);
+  bundle.set_confirmed(bundle_.confirmed());
+  return bundle;
 }
 
 std::optional<Path> ConfigFolder::find_edited_secret() const {
-  for (const Path& path : shared_secrets(cluster_)) {
+  for (const Path& path : shared_secrets(cluster_.secrets)) {
     const auto found = bundle_.secrets().find(path.filename().string());
     if (path == cluster_.token_file()) continue;  // the nodes judge that one
     if (found != bundle_.secrets().end() && exists(path) && read_file(path) != found->second) return path;
@@ -186,8 +203,9 @@ std::optional<Path> ConfigFolder::find_edited_secret() const {
 }
 
 void ConfigFolder::install(const pb::ConfigBundle& bundle) {
-  require_secrets(ClusterFile::parse(cluster_.path, bundle.cluster_file()), bundle);
-  if ((before_unrecorded_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
+  require_whole(bundle);
+  ClusterFile::parse(cluster_.path, bundle.cluster_file());
+  if ((is_first_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
   const Path pending = pending_file(cluster_);
   write_for_owner(pending, bundle.SerializeAsString());
   unpack(bundle);
@@ -197,16 +215,24 @@ void ConfigFolder::install(const pb::ConfigBundle& bundle) {
 
 void ConfigFolder::unpack(const pb::ConfigBundle& bundle) {
   const ClusterFile next = ClusterFile::parse(cluster_.path, bundle.cluster_file());
-  write_secrets(next, bundle);
+  write_secrets(next.secrets, bundle);
   write_for_owner(record_file(next), bundle.SerializeAsString());
   write_if_changed(next.path, bundle.cluster_file(), 0644);
   read();
 }
 
-void ConfigFolder::install_under_edit(const pb::ConfigBundle& bundle) {
-  require_secrets(cluster_, bundle);
-  write_secrets(cluster_, bundle);
-  if (cluster_.local || (has_record_ && !outranks(bundle, bundle_))) return;
+void ConfigFolder::cache(const pb::ConfigBundle& bundle) {
+  // If no command has changed either, it is this folder's file that was edited.
+  const bool are_both_first =
+      !has_record_ && !is_as_created_ && cluster_.revision <= 1 && bundle.revision() == cluster_.revision;
+  if (bundle.checksum() != bundle_.checksum() && !are_both_first) {
+    if (!has_record_ && !is_as_created_ && cluster_.revision >= bundle.revision() && !includes(bundle, text_))
+      set_edit_aside();
+    return install(bundle);
+  }
+  require_whole(bundle);
+  write_secrets(cluster_.secrets, bundle);
+  if (has_record_ && !outranks(bundle, bundle_)) return;
   write_for_owner(record_file(cluster_), bundle.SerializeAsString());
   read();
 }
@@ -220,8 +246,9 @@ std::optional<Path> ConfigFolder::take_unsent_edit() const {
   return kept;
 }
 
-pb::ConfigClaim ConfigFolder::claim(const pb::ConfigClaim& wanted) const {
-  const Path path = cluster_.secrets / "claim";
+pb::ConfigClaim grant_claim(const ClusterFile& cluster, const pb::ConfigClaim& wanted) {
+  const File lock = lock_folder(cluster.path.parent_path());
+  const Path path = cluster.secrets / "claim";
   pb::ConfigClaim granted = read_message<pb::ConfigClaim>(path).value_or(pb::ConfigClaim());
   if (wanted.revision() <= granted.revision()) return granted;
   write_for_owner(path, wanted.SerializeAsString());
@@ -234,7 +261,11 @@ void record_creation(const ClusterFile& cluster) {
   write_for_owner(record_file(cluster), record.SerializeAsString());
 }
 
-std::vector<Path> bundle_files(const ClusterFile& cluster) { return {cluster.path, record_file(cluster)}; }
+std::vector<Path> bundle_files(const ClusterFile& cluster) {
+  std::vector<Path> paths = shared_secrets(cluster.secrets);
+  paths.push_back(cluster.path);
+  return paths;
+}
 
 bool finish_install(const ClusterFile& cluster) {
   if (::access(pending_file(cluster).c_str(), R_OK) != 0) return false;
@@ -244,7 +275,7 @@ bool finish_install(const ClusterFile& cluster) {
 
 void sync_config(const ClusterFile& cluster) {
   const Path folder = cluster.path.parent_path();
-  std::vector<Path> paths = shared_secrets(cluster);
+  std::vector<Path> paths = shared_secrets(cluster.secrets);
   paths.insert(paths.end(),
                {record_file(cluster), cluster.path, cluster.secrets, folder, folder.parent_path()});
   for (const Path& path : paths)
@@ -252,12 +283,11 @@ void sync_config(const ClusterFile& cluster) {
 }
 
 void check_secrets(const ClusterFile& cluster) {
-  for (const Path& path : shared_secrets(cluster))
+  for (const Path& path : shared_secrets(cluster.secrets))
     if (::access(path.c_str(), R_OK) != 0 && errno != ENOENT)
       fail(Fault::kFailed, "cannot read {}: {}; give the cluster's folder to the account that runs the node",
            path.string(), describe_errno(errno));
-  watch_tokens(cluster.token_file());
-  watch_tokens(cluster.read_only_token_file(), false);
+  check_tokens(cluster);
 }
 
 }  // namespace prefixsort

@@ -14,16 +14,27 @@ using Secrets = std::map<std::string, std::string>;  // by file name
 
 // Whether its files match its checksum.
 bool is_intact(const pb::ConfigBundle& bundle);
-// Of two bundles, hosts keep the one that outranks the other.
+// Throws unless it is, and has all the secrets.
+void require_whole(const pb::ConfigBundle& bundle);
+// Whether a command has made and checked it. Others are files as `cluster init` or an earlier release left
+// them.
+bool is_from_command(const pb::ConfigBundle& bundle);
+// Orders bundles by the last revision that most keepers agreed on, and then by their own.
 bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other);
+// Whether a command has made `bundle` after `own`, so that a node takes it from anyone.
+bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own);
 // Whether the bundle has this text of the cluster file, or was made from it.
 bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file);
 // The bundle after `base`, as yet unconfirmed. `edited` is the text from which `cluster` was read.
 pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edited,
                              const ClusterFile& cluster, const Secrets& secrets);
-pb::ConfigBundle without_files(pb::ConfigBundle bundle);
+// Enough of it to compare it with another.
+pb::ConfigBundle summary_of(const pb::ConfigBundle& bundle);
+// This text of the cluster file, with the secrets as they are on disk.
+pb::ConfigBundle read_bundle(const ClusterFile& cluster, const std::string& text);
 
-// One host's copy of the cluster's folder, which is locked while this exists.
+// One copy of the cluster's folder, which is locked while this exists. It is a cache of the agreed bundle. An
+// edit of its cluster file is a proposal, whatever revision that states.
 class ConfigFolder {
  public:
   // Completes an install that a crash has cut short.
@@ -38,24 +49,19 @@ class ConfigFolder {
   const ClusterFile& cluster() const { return cluster_; }
   const std::string& text() const { return text_; }
   bool is_edited() const { return text_ != bundle_.cluster_file(); }
-  // The text that the cluster file was edited from, which is empty for that of `cluster init`.
-  std::optional<std::string> before_edit() const {
-    return is_edited() ? bundle_.cluster_file() : before_unrecorded_edit_;
-  }
+  // Release 0.6.0 raised the file's revision without a record, and 0.7.0 ran any file with a higher one.
+  pb::ConfigBundle as_earlier_releases_ran_it() const;
   // A secret that is on disk, but not as it was installed.
   std::optional<Path> find_edited_secret() const;
 
   // Replaces the files, in one step as far as a crash can tell, and keeps their owners. An edit that the
   // bundle lacks is set aside.
   void install(const pb::ConfigBundle& bundle);
-  // The same, but leaves the cluster file as it is, which is then an edit of the bundle's.
-  void install_under_edit(const pb::ConfigBundle& bundle);
+  // The same, but an edit that was made from this very bundle stays.
+  void cache(const pb::ConfigBundle& bundle);
   void set_edit_aside() const;
   // Where an edit that was set aside now is. Each is reported once.
   std::optional<Path> take_unsent_edit() const;
-
-  // Records the claim, unless that revision or a later one has been claimed. Returns the one that stands.
-  pb::ConfigClaim claim(const pb::ConfigClaim& wanted) const;
 
  private:
   void read();
@@ -67,15 +73,18 @@ class ConfigFolder {
   pb::ConfigBundle bundle_;
   bool has_record_ = false;
   bool is_as_created_ = false;
-  // For an edit of the file that `cluster init` wrote, or one that raised the revision.
-  std::optional<std::string> before_unrecorded_edit_;
-  std::vector<Path> strays_;  // tokens that a copy of another folder over this one has left valid
+  bool is_first_edit_ = false;  // of the file that `cluster init` wrote
+  std::vector<Path> strays_;    // tokens that a copy of another folder over this one has left valid
 };
 
 // Gives a new cluster's folder a record without a bundle, so that it may be edited before the first start,
 // and replaces the record of any folder that it is copied over.
 void record_creation(const ClusterFile& cluster);
-// The files that a ConfigFolder's bundle is read from, once there is a record.
+// Records the claim, unless that revision or a later one has been claimed. Returns the one that stands.
+pb::ConfigClaim grant_claim(const ClusterFile& cluster, const pb::ConfigClaim& wanted);
+void write_if_changed(const Path& path, const std::string& bytes, unsigned mode = 0600);
+void write_secrets(const Path& folder, const pb::ConfigBundle& bundle);
+// The cluster file and the secrets.
 std::vector<Path> bundle_files(const ClusterFile& cluster);
 // Completes an install that a crash has cut short, which may have left a key without its certificate.
 // Returns whether there was one.

@@ -4,7 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "base/file.h"
+#include "catalog/config/cluster_file.h"
+#include "protocol/messages.pb.h"
 
 namespace prefixsort {
 
@@ -14,10 +15,27 @@ constexpr const char* kOldEnding = ".old";
 // Such a file has several tokens, with this between them, once a rotation has been repeated.
 constexpr std::string_view kTokenSeparator = "\n--\n";
 
-// Returns the valid tokens as they are now on disk, the one in the file itself first. Thread-safe.
+constexpr const char* kNoLeaseMessage =
+    "this node cannot reach most keepers, so it cannot tell whether the token is still valid: ask another "
+    "node, or see `prefixsort cluster status`";
+
+// Returns the valid tokens as they are now, the one in the file itself first. Thread-safe.
 using TokenSource = std::function<std::vector<std::string>()>;
 
 // Throws if a token is too short or others may read it, or if the file is missing but `required`.
 TokenSource watch_tokens(const Path& file, bool required = true);
+// Throws as that does, for either kind of token.
+void check_tokens(const ClusterFile& cluster);
+// The full tokens: in a node's process the agreed ones, and elsewhere those on disk.
+TokenSource tokens_of(const ClusterFile& cluster);
+
+// The valid tokens of the file of this name, in the same order.
+std::vector<std::string> tokens_in(const pb::ConfigBundle& bundle, const std::string& name);
+// The full token that was made last.
+std::string latest_token(const pb::ConfigBundle& bundle);
+
+// A connection proves just one token. These show a node which others its caller has, and give none away.
+pb::ConfigExchange with_proofs(pb::ConfigExchange offer, const std::vector<std::string>& tokens);
+bool proves_any(const pb::ConfigExchange& offer, const std::vector<std::string>& tokens);
 
 }  // namespace prefixsort

@@ -1,7 +1,8 @@
 """A cluster with 2G a node has a takedown of 16 MB. The operator stops it, lowers
 `memory_bytes` to 64M on every host, and starts it again. In the control the takedown has 500 KB.
 
-No node exceeds `--memory`."""
+No node exceeds `--memory`, or else the edit is refused: each node says that it does not run it, and `cluster
+sync` says why not."""
 
 import json
 
@@ -20,6 +21,15 @@ def show(control):
         file.write_text(json.dumps(json.loads(file.read_text()) | {"memory_bytes": 64 << 20}))
     c.start(*range(4))
     c.ready()
+    if all("edit_not_agreed" in c.log(machine) for machine in range(4)):
+        c.must("cat", "t")
+        c.must("verify", "t")
+        status, _, said = c.attempt("cluster", "sync", show=True)
+        if status != 0:
+            return control or "takedowns" not in said, f"the edit was refused: {said}"
+        c.stop(*range(4))
+        c.start(*range(4))
+        c.ready()
     c.must("cat", "t")
     c.must("verify", "t")
     peaks = [round(peak_mib(process.pid)) for process in c.processes.values()]

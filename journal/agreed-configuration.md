@@ -1,0 +1,62 @@
+# Nodes run only what the keepers agreed on
+
+## The problem
+
+In 0.7.0, commands changed the cluster file and secrets (the *bundle*) by Paxos among the keepers. But each node also ran whatever file was on its disk, and passed on any with a higher `revision`.
+So an editor was a second way to change the cluster, with no checks. And each node took the tokens on its disk for valid. Cases on the real program showed:
+
+| Case | What happened |
+|---|---|
+| `raised-edit-doubles-host` | A copied edit put both copies of ranges on one host |
+| `down-host-undoes-raised-edit`, `host-back-before-sync-*` | A returning host outranked a raised file, and brought back old nodes and an ended token |
+| `memory-lowered-while-stopped` | Nothing checked the edit, and the leader passed its memory |
+| `ended-token-on-returning-host`, `ended-token-after-pause` | A drained host missed `rotate --finish`, and accepted the ended token |
+
+Each earlier fix had added a rule for one way of raising, copying or returning.
+
+## Rule 1: a file is a cache or a proposal
+
+A node runs the bundle that it last took, from memory (`AgreedConfig`), and stores it in its data folder. It takes another in two cases: a command made it later, or a node with a lease runs it.
+A number that an editor wrote is never compared. That removed the confirming of raised files, the refusal of changes by hosts with an unsent edit, and the state of a node that is "behind" its own disk.
+
+These options were weighed by argument, not built:
+
+| Option | Verdict |
+|---|---|
+| Keep the bundle in the catalogue | Mending the catalogue takes changes to the bundle, and reaching it takes the secrets |
+| Remember it only in the host's folder | Copying a folder over it erases the memory, and a read-only one cannot hold it |
+| Remember it only in the data folder | A restored backup would bring back old secrets, and a dead data disk could not learn of its own drain. So both have it, and the later one counts |
+| A node proposes the edit that it finds | The edit would take effect at a moment that nobody chose, between two nights' jobs. Only `sync` proposes |
+| A node refuses to start on an edit that moves it | A stopped cluster could never agree on its move. So it waits at the new address, and answers only `sync` |
+
+A data folder lists checksums of the tokens that its node has had. A host's folder with another token is later or from a new `cluster init`, and wins. That keeps restoring onto new hosts as it was.
+
+A data folder of an earlier release has no bundle. Its node takes a raised file once, since 0.6.0's commands leave nothing else, and stores it with one rename before it writes anything else.
+No command made that bundle, so it spreads only if most keepers run it, and it is checked for doubled hosts as a new cluster's is.
+
+## Rule 2: tokens need a lease
+
+A node accepts tokens for 20 s (34 s among 800) from the moment at which it asked most keepers and none had a later bundle. The boot clock counts, so a pause uses the lease up.
+`rotate --finish` hears from every node that is not drained, and waits a lease out if a drained one is silent. A request costs a look at the clock and at a list in memory; before, it cost three to six `stat` calls.
+
+| Option | Verdict |
+|---|---|
+| Ask at each request | A round trip for each look-up |
+| Ask only at the start | Misses a pause or a cut |
+| Every node asks all keepers | By arithmetic, about 100 calls a second at each keeper among 800 nodes. So others ask one keeper, and get what is left of its lease |
+| Only the leader gives leases | A node could not fetch secrets while there is no leader, which may be why there is none |
+| Only most keepers give leases | After `recover`, or with added keepers not yet started, a cluster serves without them. So a leader whose term holds counts too |
+| Refuse calls at once without a lease | Each start and short cut would fail work. Calls wait instead, as for a paused node |
+
+Calls from nodes wait too, since whoever has a token can claim to be a node. Without a lease, a node exchanges bundles only with a caller that proves its latest token, and so can learn nothing.
+That alone would deadlock two keepers of three, of which one missed a rotation. So the other sends it the bundle under the old token, to its agreed address.
+
+## `recover`
+
+It used to need `--accept-loss` only if a keeper knew its own disk to be old. It now needs it unless the keepers that answer pass the test that a new leader applies. That is most uses, since the
+cluster waits only when it is unsure. `recover-after-machine-snapshot` lost a confirmed takedown with exit 0, and now fails until the operator accepts that.
+
+## What is left
+
+A keeper runs a bundle once it has accepted it, a moment before most have. It has passed the checks, and most keepers have granted its claim. An `add` without a quorum is run by the nodes that answer,
+and gives way to any agreed change. The nodes of `cluster up` share one folder, and still run its files.

@@ -1,0 +1,173 @@
+// In a node's data folder:
+//
+//   agreed/bundle     one RememberedConfig of messages.proto
+//   agreed/secrets/   the secrets as files, only if the host's folder is read-only
+#include "catalog/config/agreed_config.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/log.h"
+#include "catalog/boot_clock.h"
+#include "catalog/config/reloading.h"
+#include "catalog/config/tokens.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr const char* kMemoryName = "agreed/bundle";
+
+uint64_t mark_of_token(const pb::ConfigBundle& bundle) {
+  return checksum(tokens_in(bundle, kTokenName).at(0));
+}
+
+// The other folder has the bundle too, and so have the keepers.
+void try_storing(const std::function<void()>& store) try { store(); } catch (const std::exception& error) {
+  log("cluster_file_not_stored", "{}", error.what());
+}
+
+}  // namespace
+
+AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
+    : file_(std::move(file)),
+      data_folder_(file_.nodes.at(self).dir),
+      secrets_(file_.local || ::access(file_.secrets.c_str(), W_OK) == 0 ? file_.secrets
+                                                                         : data_folder_ / "agreed/secrets") {
+  check_tokens(file_);
+  if (file_.local) {
+    follow(read_bundle(file_, read_file(file_.path)));
+    follow_files();
+    return;
+  }
+  const pb::ConfigBundle first = choose_first();
+  follow(first);
+  remember(first);
+  if (!is_folder_read_only()) try_storing([&] { ConfigFolder(file_.path).cache(first); });
+}
+
+pb::ConfigBundle AgreedConfig::choose_first() {
+  const uint64_t token_on_host = checksum(watch_tokens(file_.token_file())().at(0));
+  known_tokens_ = {token_on_host};
+  pb::RememberedConfig memory;
+  const bool has_memory = exists(data_folder_ / kMemoryName);
+  // A token that the node never had is a later one, or that of a new `cluster init`.
+  if (!has_memory || !memory.ParseFromString(read_file(data_folder_ / kMemoryName)) ||
+      !is_intact(memory.bundle()) || std::ranges::count(memory.known_tokens(), token_on_host) == 0) {
+    const ConfigFolder folder(file_.path);
+    const bool is_upgrade = !has_memory && exists(data_folder_ / "data");
+    return is_upgrade ? folder.as_earlier_releases_ran_it() : folder.bundle();
+  }
+  known_tokens_.insert(memory.known_tokens().begin(), memory.known_tokens().end());
+  try {
+    if (const ConfigFolder folder(file_.path); replaces(folder.bundle(), memory.bundle()))
+      return folder.bundle();
+  } catch (const std::exception& error) {
+    log("cluster_file_ignored", "{}", error.what());
+  }
+  return memory.bundle();
+}
+
+std::shared_ptr<const AgreedConfig::State> AgreedConfig::get() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+std::shared_ptr<const ClusterFile> AgreedConfig::cluster() const {
+  const auto state = get();
+  return {state, &state->cluster};
+}
+
+void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
+  State next{.bundle = bundle,
+             .cluster = ClusterFile::parse(file_.path, bundle.cluster_file()),
+             .tokens = tokens_in(bundle, kTokenName),
+             .read_only_tokens = tokens_in(bundle, kReadOnlyTokenName)};
+  if (next.tokens.empty()) fail(Fault::kMissing, "{} is missing", file_.token_file().string());
+  next.cluster.secrets = secrets_;
+  next.cluster.agreed = this;
+  if (has_pinned_nodes_ && !next.cluster.follows(*cluster()))
+    fail(Fault::kFailed, "revision {} of {} drops nodes, so it counts only once the node is restarted",
+         bundle.revision(), file_.path.string());
+  const std::lock_guard lock(mutex_);
+  state_ = std::make_shared<const State>(std::move(next));
+}
+
+void AgreedConfig::remember(const pb::ConfigBundle& bundle) {
+  constexpr std::chrono::seconds kDiskPatience{2};
+  invariant(is_intact(bundle), "only a whole bundle is remembered");
+  known_tokens_.insert(mark_of_token(bundle));
+  pb::RememberedConfig memory;
+  *memory.mutable_bundle() = bundle;
+  memory.mutable_known_tokens()->Assign(known_tokens_.begin(), known_tokens_.end());
+  const auto write = [path = data_folder_ / kMemoryName, bytes = memory.SerializeAsString()] {
+    make_folder(path.parent_path());
+    write_if_changed(path, bytes);
+  };
+  if (is_folder_read_only()) {
+    write();
+    return write_secrets(secrets_, bundle);
+  }
+  // A data disk that hangs or has failed must not keep the node from being drained.
+  const auto task = std::make_shared<std::packaged_task<void()>>([write] {
+    // This thread is older than the one that waits for the node's signals.
+    sigset_t all;
+    sigfillset(&all);
+    ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    try_storing(write);
+  });
+  const std::future<void> done = task->get_future();
+  writer_.post([task] { (*task)(); });
+  done.wait_for(kDiskPatience);
+}
+
+void AgreedConfig::take(const pb::ConfigBundle& bundle) {
+  invariant(!file_.local, "a local cluster's nodes only read their folder");
+  require_whole(bundle);
+  try {
+    if (!is_folder_read_only()) ConfigFolder(file_.path).cache(bundle);
+  } catch (const std::exception&) {
+    follow(bundle);
+    remember(bundle);
+    throw;
+  }
+  follow(bundle);
+  remember(bundle);
+}
+
+void AgreedConfig::follow_files() {
+  const std::lock_guard lock(files_mutex_);
+  const int64_t began_ms = boot_ms();
+  const std::vector<uint64_t> versions = file_versions(bundle_files(file_));
+  try {
+    if (std::exchange(file_versions_, versions) != versions) {
+      const pb::ConfigBundle bundle = read_bundle(file_, read_file(file_.path));
+      if (bundle.revision() < get()->bundle.revision())
+        fail(Fault::kStale, "{} has gone back to revision {}", file_.path.string(), bundle.revision());
+      if (bundle.checksum() != get()->bundle.checksum()) follow(bundle);
+    }
+  } catch (const Error& problem) {
+    if (problem.fault() == Fault::kDisk) file_versions_.clear();  // so it is tried again
+    log("cluster_file_ignored", "{}", problem.what());
+  }
+  extend_lease(began_ms + secrets_lease_ms(cluster()->nodes.size()));
+}
+
+int64_t AgreedConfig::current_ms() const { return std::max<int64_t>(0, lease_end_ms_ - boot_ms()); }
+
+void AgreedConfig::extend_lease(int64_t until_boot_ms) {
+  const std::lock_guard lock(mutex_);
+  lease_end_ms_ = std::max<int64_t>(lease_end_ms_, until_boot_ms);
+}
+
+// In this order, since a lease is extended only after the bundle that it is for has been taken.
+bool AgreedConfig::accepts(const std::string& token) const {
+  return is_current() && std::ranges::count(get()->tokens, token) > 0;
+}
+
+}  // namespace prefixsort

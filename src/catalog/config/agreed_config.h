@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/workers.h"
+#include "catalog/config/config_bundle.h"
+
+namespace prefixsort {
+
+// What a node runs: the last bundle that it has from the keepers, and a lease that shows it to be current.
+// An edit of the host's cluster file changes neither (journal/agreed-configuration.md). Thread-safe, and the
+// const methods never touch a disk.
+//
+// The nodes of a local cluster share one folder, so there the files themselves are the agreement.
+class AgreedConfig {
+ public:
+  struct State {
+    pb::ConfigBundle bundle;
+    ClusterFile cluster;
+    std::vector<std::string> tokens;  // the one to show comes first
+    std::vector<std::string> read_only_tokens;
+  };
+
+  // Begins with what the node's data folder remembers, unless the host's folder has a later bundle, or is
+  // another cluster's. `file` is the cluster file as it is on disk.
+  AgreedConfig(ClusterFile file, NodeId self);
+
+  std::shared_ptr<const State> get() const;
+  std::shared_ptr<const ClusterFile> cluster() const;
+
+  // Runs this bundle from now on, and stores it in both folders. Throws if it cannot be stored where etcd
+  // reads the secrets, but runs it even then. Callers take turns.
+  void take(const pb::ConfigBundle& bundle);
+  // For a local cluster: reads the files again if they have changed. Logs and ignores wrong ones.
+  void follow_files();
+  // From now on a bundle that drops nodes is only stored, since their ids are in use.
+  void pin_nodes() { has_pinned_nodes_ = true; }
+
+  // What is left of the lease.
+  int64_t current_ms() const;
+  bool is_current() const { return current_ms() > 0; }
+  void extend_lease(int64_t until_boot_ms);
+  // Whether this is a full token, and known not to have ended.
+  bool accepts(const std::string& token) const;
+
+ private:
+  pb::ConfigBundle choose_first();
+  void follow(const pb::ConfigBundle& bundle);
+  void remember(const pb::ConfigBundle& bundle);
+  bool is_folder_read_only() const { return secrets_ != file_.secrets; }
+
+  const ClusterFile file_;
+  const Path data_folder_;
+  const Path secrets_;  // where etcd and HTTPS read the certificates
+  std::set<uint64_t> known_tokens_;
+  std::atomic<bool> has_pinned_nodes_ = false;
+  std::atomic<int64_t> lease_end_ms_ = 0;
+  std::mutex files_mutex_;
+  std::vector<uint64_t> file_versions_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const State> state_;
+  Workers writer_{1};
+};
+
+}  // namespace prefixsort

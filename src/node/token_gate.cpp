@@ -1,0 +1,54 @@
+#include "node/token_gate.h"
+
+#include "base/clock.h"
+#include "catalog/config/tokens.h"
+#include "protocol/ids.h"
+#include "protocol/rpc.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kMostWaitingBytes = 2 << 20;
+constexpr size_t kBytesPerCall = 1024;
+
+// What it takes to get a quorum back, and to see why there is none.
+bool works_without_lease(const pb::Request& request) {
+  return request.has_exchange_config() || request.has_catalog() || request.has_find_leader() ||
+         request.has_heartbeat() || request.has_hand_over() || request.has_get_status();
+}
+
+}  // namespace
+
+void TokenGate::admit(const pb::Request& request, const std::shared_ptr<Incoming>& call,
+                      std::function<void()> serve) {
+  release();
+  const bool is_own = call->secret.empty();
+  if (is_own || works_without_lease(request) || agreed_.accepts(call->secret)) return serve();
+  const size_t bytes = kBytesPerCall + request.ByteSizeLong();
+  if (waiting_bytes_ + bytes > kMostWaitingBytes) return refuse(*call);
+  waiting_bytes_ += bytes;
+  waiting_.push_back({call, std::move(serve), steady_ms() + kClientPatienceMs, bytes});
+}
+
+// The callback runs on the network's thread.
+void TokenGate::tick() {
+  if (waiting_bytes_ > 0)
+    network_.call(self_, find_leader_request().SerializeAsString(), {}, [this](const Reply&) { release(); });
+}
+
+void TokenGate::release() {
+  while (!waiting_.empty() && (agreed_.is_current() || steady_ms() > waiting_.front().deadline_ms)) {
+    const Waiting first = std::move(waiting_.front());
+    waiting_.pop_front();
+    waiting_bytes_ -= first.bytes;
+    agreed_.accepts(first.call->secret) && !first.call->connection.expired() ? first.serve()
+                                                                             : refuse(*first.call);
+  }
+}
+
+void TokenGate::refuse(Incoming& call) const {
+  call.refuse({Fault::kUnreachable, agreed_.is_current() ? "the caller's token has ended" : kNoLeaseMessage});
+}
+
+}  // namespace prefixsort
