@@ -1,6 +1,5 @@
 """Input that changes in ways that its size and time of modification do not show."""
 
-import itertools
 import os
 import shutil
 import subprocess
@@ -13,7 +12,7 @@ from sorted_keys import as_lines, read, submit, urls
 
 
 def test_an_edit_in_mid_job_never_commits_as_a_blend(make_cluster, tmp_path):
-    """The second pattern is only there to learn when a node has listed the first."""
+    """The second pattern is only there to learn when a node has read its share of the first."""
     with Minio(tmp_path / "minio") as minio, Proxy(minio) as proxy:
         root = f"s3://{BUCKET}/in"
         cluster = make_cluster(nodes=3, env=node_environment(proxy.endpoint), options=["--input-root", root])
@@ -26,14 +25,13 @@ def test_an_edit_in_mid_job_never_commits_as_a_blend(make_cluster, tmp_path):
             path.write_bytes(b"new\n" * 100_000)
             os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
-        # All three nodes list at the start, and again to sort. Each listing comes twice.
-        listings, rounds = itertools.count(), [threading.Barrier(3, act, 30) for act in (None, None, edit)]
+        first = threading.Lock()
 
-        def hold_the_listings_of_the_sorts(request):
-            if "list-type" in request.path and (number := next(listings) // 3) < len(rounds):
-                rounds[number].wait()
+        def edit_at_the_first_read(request):
+            if request.path.endswith("/in/x") and first.acquire(blocking=False):
+                edit()
 
-        proxy.meddle = hold_the_listings_of_the_sorts
+        proxy.meddle = edit_at_the_first_read
         done = cluster.run("submit", "t", "--shared", path, "--shared", f"{root}/*", check=False)
         assert done.returncode == 1 and b"changed" in done.stderr and b"keys" in done.stderr
 

@@ -164,7 +164,8 @@ def test_replication_is_one_copy_of_the_keys_and_the_total_is_shown(shared_clust
     # Random keys cannot shrink, so all of them must show up in the two counters, and only once.
     assert report["bytes"]["sort"] < 0.03 * size
     assert 0.99 * size < report["bytes"]["sort"] + report["bytes"]["replication"] < 1.03 * size
-    assert report["bytes"]["mirror"] == report["bytes"]["load"] == 0
+    assert report["bytes"]["mirror"] == 0
+    assert 0 < report["bytes"]["load"] < 16 << 10  # four lists of one file, and any connections for them
     assert report["total_bytes"] == sum(report["bytes"].values())
     summary = shared_cluster.run("job", "wait", report["job"])
     shown = dict(re.findall(rb"^ +(?:on the )?(wire|sort) +([\d.]+ \w+)", summary.stderr, re.MULTILINE))

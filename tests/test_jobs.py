@@ -54,7 +54,7 @@ def test_each_kind_of_input_is_sorted_and_reported(shared_cluster, name, kind):
     assert report["distinguishing_prefix_sum"] == distinguishing_prefix_sum(keys)
     assert report["sort_bound"] == 2 * report["distinguishing_prefix_sum"] + 4 * 256 * 1024
     assert 0 < report["bytes"]["sort"] <= report["sort_bound"]
-    assert (report["bytes"]["load"] > 0) == (kind == "upload")
+    assert (report["bytes"]["load"] > 0) == (kind in ("upload", "local"))  # local lists are compared
     assert [node["name"] for node in report["per_node"]] == ["n0", "n1", "n2", "n3"]
     assert (
         report["total_bytes"] == sum(report["bytes"].values()) == sum(n["sent"] for n in report["per_node"])

@@ -1,13 +1,15 @@
 """A job reads all the input that it had when it began, or commits nothing."""
 
+import gzip
 import re
 
 import pytest
-from cluster_fixture import wait_until
+from cluster_fixture import freeze_when
 from placed_input import deal, place, report_of
 from sorted_keys import as_lines, read, submit, table_names, urls
 
 KEYS = urls(4000)
+BALLAST = [b"%07d" % number for number in range(3_000_000)]  # so that n3 is the last to sort
 
 
 def failure(cluster, *words):
@@ -64,11 +66,14 @@ def test_a_drained_node_still_holds_input(cluster):
 
 
 def start_and_interrupt(cluster, pattern):
-    """Returns a job that has fixed n2's input and cannot end, since n3 is down; n2 has then lost its disk."""
-    cluster.kill("n3")
+    """Returns a job that has fixed its input and cannot end, since n2 has then lost its disk."""
+    (cluster.inputs / "z-n3").write_bytes(gzip.compress(as_lines(BALLAST)))
     job = cluster.run("submit", "t", "--local", pattern, "--detach").stdout.decode().strip()
-    wait_until(lambda: list(cluster.dir("n2").glob(f"data/{job}/run-*")), "n2 to sort")
+    names = [f"n{node}" for node in range(4)]
+    pids = list(map(cluster.pid, names))
+    freeze_when(pids, lambda: list(cluster.dir("n2").glob(f"data/{job}/run-*")), "n2 to sort")
     cluster.destroy("n2")
+    cluster.resume("n0", "n1", "n3")
     return job
 
 
@@ -91,6 +96,7 @@ def test_a_file_that_arrives_later_is_left_for_the_next_job(cluster):
     (cluster.inputs / "b-n2").write_bytes(b"late\n")
     cluster.up()
     cluster.run("job", "wait", job)
-    assert read(cluster, "t") == sorted(KEYS)
+    assert read(cluster, "t") == sorted(KEYS + BALLAST)
     inputs = [(node["input_files"], node["input_bytes"]) for node in report_of(cluster, job)["per_node"]]
-    assert inputs == [(1, len(as_lines(share))) for share in deal(KEYS, 4)]
+    *shares, last = deal(KEYS, 4)
+    assert inputs == [(1, len(as_lines(share))) for share in shares] + [(2, len(as_lines(last + BALLAST)))]

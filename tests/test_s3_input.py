@@ -202,17 +202,17 @@ def test_an_object_that_changes_in_mid_read_fails_the_job(s3, change):
 def test_an_object_that_arrives_after_the_listing_waits_for_the_next_job(s3):
     cluster, minio, proxy = s3
     minio.put("in/arriving/a", b"a\n")
-    listings = itertools.count()
+    reads = itertools.count()
 
     def arrive(request):
-        if "list-type" in request.path and next(listings) == 2:  # each listing comes twice
+        if request.path.endswith("/arriving/a") and next(reads) == 0:
             next_second = int(time.time()) + 1.1
             wait_until(lambda: time.time() > next_second, "a later time of modification")
             minio.put("in/arriving/b", b"b\n")
 
     proxy.meddle = arrive
     submit(cluster, "arriving", "--shared", f"{ROOT}/arriving/*")
-    assert cluster.run("cat", "arriving").stdout == b"a\n"
+    assert cluster.run("cat", "arriving").stdout == b"a\n" and next(reads) > 0
 
 
 @pytest.mark.parametrize(

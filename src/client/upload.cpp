@@ -11,7 +11,7 @@
 #include "client/show_loader.h"
 #include "client/status.h"
 #include "client/upload_digest.h"
-#include "job/planning/file_owners.h"
+#include "job/planning/local_survey.h"
 #include "load/stall_watch.h"
 #include "load/store_chunks.h"
 #include "protocol/ids.h"
@@ -368,32 +368,26 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
   fetch_base();
   const uint64_t most = most_files(cluster);
   FileMatcher matcher(base_.files(), most);
+  pb::ListInput list;
+  list.mutable_patterns()->Assign(patterns.begin(), patterns.end());
+  list.set_local(true);
+  matcher.prepare(list);
+  LocalSurvey survey(list, nodes);
+  for (int64_t still_ms = steady_ms(); !survey.wanted().empty();) {
+    if (survey.unrest().empty()) still_ms = steady_ms();
+    if (steady_ms() - still_ms > patience_ms_)
+      fail(Fault::kFailed, "gave up after {}: {}", format_duration(patience_ms_), survey.unrest());
+    std::map<NodeId, pb::Request> round;
+    for (const auto& [node, wanted] : survey.wanted()) *round[node].mutable_list_input() = wanted;
+    call_nodes(round, [&](NodeId node, const std::string& body) {
+      auto listed = parse<pb::ListedInput>(body);
+      if (!listed.unmatched().empty())
+        throw Error(Fault::kBadInput, describe_unmatched(listed.unmatched(), {cluster.nodes[node].name}));
+      survey.take(node, std::move(listed));
+    });
+  }
+  Listings& listings = survey.listings();
   std::map<NodeId, pb::Request> requests;
-  for (const NodeId node : nodes) {
-    pb::ListInput& list = *requests[node].mutable_list_input();
-    list.mutable_patterns()->Assign(patterns.begin(), patterns.end());
-    list.set_local(true);
-    matcher.prepare(list);
-  }
-  Listings listings;
-  const auto take_listing = [&](NodeId node, const std::string& body) {
-    if (body.empty()) return;  // it has no more than before
-    const pb::ListedInput& listed = listings[node] = parse<pb::ListedInput>(body);
-    if (!listed.unmatched().empty())
-      throw Error(Fault::kBadInput, describe_unmatched(listed.unmatched(), {cluster.nodes[node].name}));
-  };
-  call_nodes(requests, take_listing);
-  // Nodes list at different times, so a file may have moved from a later one to an earlier one.
-  std::map<NodeId, pb::Request> second_looks = requests;
-  for (auto& [node, request] : second_looks) {
-    *request.mutable_list_input()->mutable_must_find() = listings[node].listing();
-    request.mutable_list_input()->set_only_if_more(true);
-  }
-  if (nodes.size() > 1) call_nodes(second_looks, take_listing);
-  std::map<NodeId, pb::Request> comparisons;
-  for (const auto& [node, compare] : give_files_owners(listings))
-    *(comparisons[node] = requests[node]).mutable_list_input()->mutable_compare() = compare;
-  if (!comparisons.empty()) call_nodes(comparisons, [](NodeId, const std::string&) {});
   uint64_t count = 0;
   for (const auto& [node, listed] : listings) count += listed.listing().files();
 

@@ -53,9 +53,7 @@ uint64_t longest_step_ns(uint64_t time_ns) {
 void await_next_tick(const FileState& state) {
   constexpr std::chrono::milliseconds kLongestKernelTick(10);
   const auto tick = std::chrono::nanoseconds(longest_step_ns(state.changed_ns)) + kLongestKernelTick;
-  const auto age =
-      std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(state.changed_ns);
-  if (std::chrono::abs(age) < tick) std::this_thread::sleep_for(tick - age);
+  std::this_thread::sleep_for(tick - std::chrono::microseconds(steady_us() - state.seen_us));
 }
 
 // A write sets the times as it begins, so this waits for the lock that a long one holds. A mapping sets them

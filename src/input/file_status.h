@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/file.h"
 
 // What it takes for a file's status to tell whether its bytes have changed. See journal/digest-cache.md.
@@ -13,8 +14,11 @@ struct FileState {
   uint64_t bytes = 0;
   uint64_t modified_ns = 0;
   uint64_t changed_ns = 0;
+  int64_t seen_us = steady_us();  // the file was in this state by then
 
-  bool operator==(const FileState&) const = default;
+  bool operator==(const FileState& other) const {
+    return bytes == other.bytes && modified_ns == other.modified_ns && changed_ns == other.changed_ns;
+  }
 };
 
 // Nothing unless it is a regular file. A network file system asks its server.
@@ -25,7 +29,7 @@ std::optional<FileState> state_of(const Path& path);
 uint64_t longest_step_ns(uint64_t time_ns);
 
 // File times advance in ticks, of up to two seconds, so a write in the tick of the last one may leave them as
-// they are.
+// they are. No clock here tells when a file server's tick ends, so this waits until the state is a tick old.
 void await_next_tick(const FileState& state);
 
 // False, with the reason in errno, if the file has a writer or this process cannot tell.

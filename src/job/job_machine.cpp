@@ -165,7 +165,7 @@ std::set<NodeId> JobMachine::find_hung_holdups() {
   const double share_done = scheduler_ ? scheduler_->share_done() : -1;
   if (std::exchange(share_done_, share_done) != share_done || (!scheduler_ && !source_set()))
     progressed_ms_ = job_.now_ms();
-  std::set<NodeId> hung = job_.hung_listers;
+  std::set<NodeId> hung;
   for (NodeId node = 0; node < job_.nodes() && job_.now_ms() - progressed_ms_ > kCopyStallMs; ++node) {
     const NodeView& view = job_.world.nodes[node];
     if (view.disk_hangs && (view.up || job_.awaited.contains(node))) hung.insert(node);
@@ -180,6 +180,7 @@ void JobMachine::watch_patience() {
   if (reason.empty() && machines_keeping(job_.world, everyone) < 2) {
     reason = "fewer than two machines are up, so there is nowhere to put a second copy";
   }
+  if (reason.empty()) reason = job_.listing_awaits;
   if (std::exchange(job_.listing_is_unpaid, false) && reason.empty()) reason = kUnpaid;
   const bool stuck = reason.empty() && job_.awaited.empty() && scheduler_;
   if (stuck) reason = scheduler_->obstacle();
@@ -272,7 +273,7 @@ void JobMachine::describe_progress(pb::JobView& view) const {
   } else {
     view.set_phase(current ? "planning" : "sorting");
     view.set_total(sourcing_.splits());
-    view.set_done(sourcing_.splits_sorted());
+    view.set_done(std::max(sourcing_.splits_sorted(), waiting_for_.empty() ? 0 : job_.nodes_listed));
   }
   if (!waiting_for_.empty() || !job_.awaited.empty()) view.set_phase("waiting: " + view.waiting_for());
 }

@@ -53,7 +53,8 @@ struct JobSetting {
   std::vector<NodeCommand> commands;  // to be sent
   std::map<NodeId, int64_t> sort_ms;  // of each node's first sort
   std::string failure;                // once set, the job has failed
-  std::set<NodeId> hung_listers;      // that the input's listing waits for, with no other node to turn to
+  std::string listing_awaits;         // what keeps the input from being fixed
+  size_t nodes_listed = 0;            // of those with local files, until then
   std::string blocked;                // why it cannot go on just now
 
   JobBudget budget{record.nodes(), inherited};
@@ -90,8 +91,12 @@ struct JobSetting {
     return static_cast<uint64_t>(now_ms() - since_ms) > record.spec().patience_ms();
   }
 
-  bool pay_to_list_again(uint64_t bytes) {
-    if (budget.pay(bytes)) return true;
+  // Every node's allowance has room for the calls that a listing takes with no fault.
+  bool pay_to_list(uint64_t request_bytes, unsigned earlier_calls) {
+    constexpr unsigned kFreeCalls = 3;
+    const uint64_t bytes = request_bytes + PlanBudget::kTaskBytes;
+    if (earlier_calls < kFreeCalls) budget.charge(bytes);
+    if (earlier_calls < kFreeCalls || budget.pay(bytes)) return true;
     short_of_bytes = listing_is_unpaid = true;
     return false;
   }

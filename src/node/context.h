@@ -17,6 +17,7 @@
 #include "node/copies/copy_models.h"
 #include "node/copies/restorer.h"
 #include "node/limits.h"
+#include "node/listing/list_store.h"
 #include "node/origin/effort.h"
 #include "node/origin/write_back.h"
 #include "node/per_job.h"
@@ -30,7 +31,8 @@ namespace prefixsort {
 
 // What a node keeps of a job's input files between its steps.
 struct HeldInput {
-  std::optional<Listing> all;
+  std::optional<Listing> view;                  // the shared files that this node has found by itself
+  std::optional<Listing> all;                   // the list that it reads by
   std::optional<Listing> rest;                  // those of `all` that are not known
   std::map<uint64_t, pb::FileDigests> digests;  // by source
 };
@@ -84,6 +86,7 @@ struct NodeContext {
   Plans plans{network, self.node, commander};
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
   FileHistories file_histories{cluster.get()->nodes[self.node].dir / "digests"};
+  ListStore lists{cluster.get()->nodes[self.node].dir / "lists"};
   HashKeeper kept_hashes{{cluster.get()->nodes[self.node].dir / "hashes", limits.sieve_bytes, buffers,
                           [this](const Path& path) { return create_cold(path); }}};
   PerJob<HeldRemovals> removals;

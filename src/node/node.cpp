@@ -9,6 +9,8 @@
 #include "net/spare_lane.h"
 #include "node/copies/repairing.h"
 #include "node/listing/input_files.h"
+#include "node/listing/job_lists.h"
+#include "node/listing/list_input.h"
 #include "node/origin/removal_lists.h"
 #include "node/origin/sample_tree.h"
 #include "node/origin/sorting.h"
@@ -108,7 +110,7 @@ void Node::run() {
   const std::vector<std::function<void()>> upkeep = {
       [&] { slices_.close_idle(); }, [&] { context_.restorer.close_idle(); }, [&] { uploads_.sweep(); },
       [&] { check_kept_hashes(); },  [&] { context_.accounts.save_all(); },   [&] { give_back_memory(); },
-      [&] { compactor.step(); }};
+      [&] { compactor.step(); },     [&] { context_.lists.sweep(); }};
   repeat(1s, [&] { std::ranges::for_each(upkeep, try_upkeep); });
 }
 
@@ -136,6 +138,7 @@ void Node::end_job(uint64_t job, bool committed) {
   context_.plans.forget(job);
   context_.removals.forget(job);
   context_.unclosed_sessions.forget(job);
+  context_.lists.forget(job);
   context_.input_files.forget(job);
   slices_.close_job(job);
   job_ended_ms_ = steady_ms();
@@ -151,6 +154,7 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   context_.kept_hashes.forget_all_but(open_jobs);
   context_.removals.forget_all_but(open_jobs);
   context_.unclosed_sessions.forget_all_but(open_jobs);
+  context_.lists.forget_all_but(open_jobs);
   context_.input_files.forget_all_but(open_jobs);
   *inventory.mutable_heartbeat() = membership_.report_to(leader);
   return inventory;
@@ -274,6 +278,11 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       return true;
     case pb::Request::kReadFile:
       answer_on(files_, call, [=, this] { return read_chunk(context_, request->read_file()); });
+      return true;
+    case pb::Request::kReadList:
+      answer_on(files_, call, [=, this] {
+        return JobLists(context_, job, request->read_list().local()).serve(request->read_list());
+      });
       return true;
     case pb::Request::kGetPlan:
       answer_on(planning_, call,

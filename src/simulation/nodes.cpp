@@ -10,6 +10,7 @@ namespace {
 pb::ListedInput list_files(NodeId node, const SimulatedInput& input, const pb::ListInput& request) {
   pb::ListedInput listed;
   listed.mutable_listing()->set_node(node);
+  listed.mutable_listing()->add_holders(node);
   listed.mutable_listing()->set_files(input.files.size());
   for (size_t at = 0; at < input.files.size() && input.files.size() <= request.most_sizes(); ++at)
     listed.add_sizes(totals_of(input.files[at]).bytes);

@@ -31,7 +31,10 @@ BUGS = {
     "commit-without-asking": ("leader/jobs/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
     "prefix-sum-ignores-boundaries": ("job/budget/tally.cpp", {"lengthen(first, lcp);": ""}),
     "removal-is-forgotten": ("leader/tables/table_changes.cpp", {".put_table(name, {})": ""}),
-    "input-is-not-fixed": ("node/listing/fixed_listing.cpp", {"is_as_fixed(now, fixed))": "true)"}),
+    "input-is-not-fixed": (
+        "node/listing/job_lists.cpp",
+        {"if (fixed.files() == 0) return walk({});": "if (fixed.files() > 0) return walk(patterns);"},
+    ),
     "jobs-overtake": ("leader/jobs/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
     "rollback-acts-twice": ("leader/tables/table_changes.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),

@@ -2,7 +2,7 @@
 //
 //   Head | path | etag
 //
-// Lists never outlive their process, so they carry no version.
+// Lists carry no version: one lasts no longer than its job, and counts only if it has the job's fingerprint.
 #include "input/listing/file_list.h"
 
 #include <fcntl.h>
@@ -25,8 +25,9 @@ namespace prefixsort {
 namespace {
 
 struct Head {
-  uint64_t bytes, modified_ns, changed_ns, inode, device, position;
-  uint32_t path_bytes, etag_bytes;
+  uint64_t bytes, modified_ns, changed_ns, inode, device, position, place, ends, real_path;
+  uint32_t path_bytes;
+  uint16_t etag_bytes, is_arrival;
 };
 
 constexpr size_t kMaxRecordBytes = sizeof(Head) + PATH_MAX;  // a URL leaves room for its tag
@@ -43,11 +44,9 @@ auto inode_of(const ListedFile& file) {
   return std::tie(file.device, file.inode, file.bytes, file.modified_ns, file.changed_ns);
 }
 
-bool precedes_by_path(const ListedFile& left, const ListedFile& right) { return left.path < right.path; }
-
 bool precedes_by_inode(const ListedFile& left, const ListedFile& right) {
   const auto order = inode_of(left) <=> inode_of(right);
-  return order == 0 ? precedes_by_path(left, right) : order < 0;
+  return order == 0 ? FileSort::by_path(left, right) : order < 0;
 }
 
 // Tells apart files that agree in `inode_of`, as two may if one mount pools several disks.
@@ -97,9 +96,18 @@ void FileList::append(const ListedFile& file) {
                   file.inode,
                   file.device,
                   file.position,
+                  file.place,
+                  file.ends,
+                  file.real_path,
                   static_cast<uint32_t>(file.path.size()),
-                  static_cast<uint32_t>(file.etag.size())};
-  recent_.append(bytes_of(head)).append(file.path).append(file.etag);
+                  static_cast<uint16_t>(file.etag.size()),
+                  static_cast<uint16_t>(file.is_arrival)};
+  recent_.append(bytes_of(head)).append(file.path);
+  append_bytes(file.etag);
+}
+
+void FileList::append_bytes(std::string_view bytes) {
+  recent_.append(bytes);
   if (recent_.size() < kMaxRecentBytes) return;
   if (!spilled_.is_open()) spilled_ = File::temporary(scratch_);
   spilled_.write_at(spilled_bytes_, recent_);
@@ -107,14 +115,16 @@ void FileList::append(const ListedFile& file) {
   recent_.clear();
 }
 
+std::string FileList::read_bytes(uint64_t position, size_t most_bytes) const {
+  if (position >= spilled_bytes_)
+    return recent_.substr(std::min(position, end()) - spilled_bytes_, most_bytes);
+  const size_t size = std::min(most_bytes, spilled_bytes_ - position);
+  return spilled_.read_at(position, size) + recent_.substr(0, most_bytes - size);
+}
+
 bool FileList::Reader::next() {
   while (buffer_.size() - used_bytes_ < kMaxRecordBytes && position_ < end_) {
-    const uint64_t spilled_bytes = list_->spilled_bytes_;
-    const size_t size = std::min(kReadBytes, end_ - position_);
-    const std::string more =
-        position_ < spilled_bytes
-            ? list_->spilled_.read_at(position_, std::min(size, spilled_bytes - position_))
-            : list_->recent_.substr(position_ - spilled_bytes, size);
+    const std::string more = list_->read_bytes(position_, std::min(kReadBytes, end_ - position_));
     position_ += more.size();
     buffer_.erase(0, std::exchange(used_bytes_, 0)).append(more);
   }
@@ -126,15 +136,16 @@ bool FileList::Reader::next() {
   file_.etag = fields.bytes(head.etag_bytes);
   std::tie(file_.bytes, file_.modified_ns, file_.changed_ns, file_.inode, file_.device, file_.position) =
       std::tie(head.bytes, head.modified_ns, head.changed_ns, head.inode, head.device, head.position);
+  std::tie(file_.place, file_.ends, file_.real_path) = std::tie(head.place, head.ends, head.real_path);
+  file_.is_arrival = head.is_arrival != 0;
   used_bytes_ = buffer_.size() - fields.rest().size();
   return true;
 }
 
 FileSorter::FileSorter(const Path& scratch)
-    : by_inode_(scratch, precedes_by_inode), by_path_(scratch, precedes_by_path) {}
+    : by_inode_(scratch, precedes_by_inode), by_path_(scratch, FileSort::by_path) {}
 
-void FileSorter::sift(const std::function<void(const ListedFile&)>& take_first,
-                      const TakeRepeat& take_repeat) {
+void FileSorter::finish(const TakeFile& take) {
   ListedFile last;
   std::optional<SeenFiles> alike;
   by_inode_.finish([&](const ListedFile& file) {
@@ -143,20 +154,9 @@ void FileSorter::sift(const std::function<void(const ListedFile&)>& take_first,
       alike.reset();
     else if (!alike)
       alike.emplace().add(last);
-    if (alike ? alike->add(file) : file.inode != 0 || file.path != last.path)
-      take_first(file);
-    else
-      take_repeat(last, file);
+    if (alike ? alike->add(file) : file.inode != 0 || file.path != last.path) by_path_.add(file);
     last = file;
   });
-}
-
-void FileSorter::for_each_repeat(const TakeRepeat& take) {
-  sift([](const ListedFile&) {}, take);
-}
-
-void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
-  sift([&](const ListedFile& file) { by_path_.add(file); }, [](const ListedFile&, const ListedFile&) {});
   std::string last_path;
   by_path_.finish([&](const ListedFile& file) {
     if (file.path != last_path) take(file);
@@ -164,13 +164,13 @@ void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
   });
 }
 
-void FileSorter::Pass::add(ListedFile file) {
+void FileSort::add(ListedFile file) {
   batch_bytes_ += sizeof file + file.path.size() + file.etag.size();
   batch_.push_back(std::move(file));
   if (batch_bytes_ >= kMaxBatchBytes) write_run();
 }
 
-void FileSorter::Pass::write_run() {
+void FileSort::write_run() {
   std::vector<const ListedFile*> order;
   order.reserve(batch_.size());
   for (const ListedFile& file : batch_) order.push_back(&file);
@@ -182,7 +182,7 @@ void FileSorter::Pass::write_run() {
   batch_bytes_ = 0;
 }
 
-void FileSorter::Pass::finish(const std::function<void(const ListedFile&)>& take) {
+void FileSort::finish(const TakeFile& take) {
   write_run();
   batch_.shrink_to_fit();
   std::vector<FileList::Reader*> heap;

@@ -12,7 +12,7 @@
 namespace prefixsort {
 
 struct ListedFile {
-  std::string path;
+  std::string path;  // a folder's ends in a slash
   uint64_t bytes = 0;
   uint64_t modified_ns = 0;  // of a file
   std::string etag;          // of an object
@@ -21,6 +21,11 @@ struct ListedFile {
   uint64_t inode = 0;
   uint64_t device = 0;
   uint64_t position = 0;  // in its listing
+  // Only in lists of `--local` files: see file_identity.h.
+  uint64_t place = 0;
+  uint64_t ends = 0;
+  uint64_t real_path = 0;
+  bool is_arrival = false;
 
   auto operator<=>(const ListedFile&) const = default;
 };
@@ -35,6 +40,9 @@ class FileList {
   void append(const ListedFile& file);
   // The position that the next file will get.
   uint64_t end() const { return spilled_bytes_ + recent_.size(); }
+  // Its stored form, in stretches of any size.
+  std::string read_bytes(uint64_t position, size_t most_bytes) const;
+  void append_bytes(std::string_view bytes);
 
   class Reader {
    public:
@@ -58,40 +66,41 @@ class FileList {
   std::string recent_;
 };
 
-// Sorts files by path in a few megabytes of memory. Of all the names of one file, it keeps the first.
+using TakeFile = std::function<void(const ListedFile&)>;
+
+// Sorts any number of files in a few megabytes of memory.
+class FileSort {
+ public:
+  using Order = bool (*)(const ListedFile&, const ListedFile&);
+  static bool by_path(const ListedFile& left, const ListedFile& right) { return left.path < right.path; }
+
+  FileSort(const Path& scratch, Order precedes) : precedes_(precedes), runs_(scratch) {}
+
+  Order order() const { return precedes_; }
+  void add(ListedFile file);
+  void finish(const TakeFile& take);
+
+ private:
+  void write_run();
+
+  Order precedes_;
+  std::vector<ListedFile> batch_;
+  size_t batch_bytes_ = 0;
+  FileList runs_;
+  std::vector<FileList::Reader> readers_;  // one a run
+};
+
+// Sorts one node's files by path. Of all the names of one file, it keeps the first.
 class FileSorter {
  public:
   explicit FileSorter(const Path& scratch);
 
   void add(ListedFile file) { by_inode_.add(std::move(file)); }
-  void finish(const std::function<void(const ListedFile&)>& take);
-  // In place of `finish`: gives each further name of a file, with the one before it.
-  using TakeRepeat = std::function<void(const ListedFile& earlier, const ListedFile& again)>;
-  void for_each_repeat(const TakeRepeat& take);
+  void finish(const TakeFile& take);
 
  private:
-  void sift(const std::function<void(const ListedFile&)>& take_first, const TakeRepeat& take_repeat);
-
-  class Pass {
-   public:
-    using Order = bool (*)(const ListedFile&, const ListedFile&);
-    Pass(const Path& scratch, Order precedes) : precedes_(precedes), runs_(scratch) {}
-
-    void add(ListedFile file);
-    void finish(const std::function<void(const ListedFile&)>& take);
-
-   private:
-    void write_run();
-
-    Order precedes_;
-    std::vector<ListedFile> batch_;
-    size_t batch_bytes_ = 0;
-    FileList runs_;
-    std::vector<FileList::Reader> readers_;  // one a run
-  };
-
-  Pass by_inode_;
-  Pass by_path_;
+  FileSort by_inode_;
+  FileSort by_path_;
 };
 
 }  // namespace prefixsort

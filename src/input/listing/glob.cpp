@@ -11,10 +11,8 @@
 #include <clocale>
 #include <memory>
 
-#include "base/checksum.h"
 #include "base/disk_call.h"
 #include "base/error.h"
-#include "input/listing/file_list.h"
 
 namespace prefixsort {
 namespace {
@@ -45,9 +43,8 @@ bool matches_wildcards(const std::string& step, const char* name) {
 
 class Walker {
  public:
-  Walker(const Roots& roots, const GlobVisitor& visit) : roots_(roots), visit_(visit) {}
-
-  uint64_t folder_times() const { return folder_times_; }
+  Walker(const Roots& roots, const GlobVisitor& visit, const GlobVisitor& visit_folder)
+      : roots_(roots), visit_(visit), visit_folder_(visit_folder) {}
 
   void walk(std::string path, GlobSteps steps) {
     for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) path += "/" + steps[0];
@@ -67,7 +64,7 @@ class Walker {
     if (!entries && is_absent(errno)) return;
     struct stat status{};
     if (!entries || ::fstat(::dirfd(entries.get()), &status) != 0) refuse_unreadable(base);
-    folder_times_ += checksum(base, listed_file({}, status).changed_ns);
+    visit_folder_(base, status);
     std::string path = base;
     while (const dirent* entry = next_entry(entries.get(), base)) {
       const std::string_view name = entry->d_name;
@@ -114,7 +111,7 @@ class Walker {
 
   const Roots& roots_;
   const GlobVisitor& visit_;
-  uint64_t folder_times_ = 0;
+  const GlobVisitor& visit_folder_;
 };
 
 // Judges the part before any wildcard first, so that the answer does not depend on what exists outside.
@@ -164,14 +161,13 @@ std::vector<std::string> tidy_pattern(std::vector<std::string> steps) {
   return steps;
 }
 
-uint64_t for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit) {
+void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit,
+                    const GlobVisitor& visit_folder) {
   if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos || pattern.size() >= PATH_MAX)
     fail(Fault::kBadInput, "the pattern '{:.200}' is not an absolute path", pattern);
   const std::vector<std::string> steps = tidy_pattern(split_path(pattern));
   check_stem(pattern, steps, roots);
-  Walker walker(roots, visit);
-  walker.walk("", steps);
-  return walker.folder_times();
+  Walker(roots, visit, visit_folder).walk("", steps);
 }
 
 }  // namespace prefixsort

@@ -30,7 +30,9 @@ using GlobVisitor = std::function<void(const std::string& path, const struct sta
 
 // Visits the regular files that an absolute shell pattern matches, in no order and perhaps repeatedly.
 // `**` spans any number of folders. Unlike glob(3), this holds no list of names and stays in the roots.
-// Returns a fingerprint of the times of the folders that it read, or 0 if it read none.
-uint64_t for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit);
+// `visit_folder` gets each folder just before it is read, with a slash at the end of its path.
+void for_each_match(
+    const std::string& pattern, const Roots& roots, const GlobVisitor& visit,
+    const GlobVisitor& visit_folder = [](const std::string&, const struct stat&) {});
 
 }  // namespace prefixsort

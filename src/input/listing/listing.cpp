@@ -8,9 +8,7 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "base/disk_call.h"
 #include "base/error.h"
-#include "format/fixed_record.h"
 #include "input/file_status.h"
 #include "input/listing/path_list.h"
 #include "input/roots.h"
@@ -50,59 +48,37 @@ std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint3
   return stretches;
 }
 
-FileState listed_state(const ListedFile& file) { return {file.bytes, file.modified_ns, file.changed_ns}; }
-
-// A rename sets a folder's time of change, and an entry that comes or goes sets its time of modification too.
-bool was_moved_after(const Path& path, uint64_t time_ns) {
-  for (Path step = path; step.has_relative_path(); step = step.parent_path()) {
-    const DiskCall call(Storage::kInput);
-    struct stat status{};
-    if (::lstat(step.c_str(), &status) != 0) return false;
-    const ListedFile found = listed_file({}, status);
-    if (found.changed_ns > time_ns && (S_ISLNK(status.st_mode) || found.modified_ns <= time_ns)) return true;
-  }
-  return false;
-}
-
-bool lies_under(const std::set<Path>& paths, std::string_view path) {
-  if (paths.empty()) return false;
-  for (Path step = path; step.has_relative_path(); step = step.parent_path()) {
-    if (paths.contains(step)) return true;
-  }
-  return false;
-}
-
 }  // namespace
-
-void toggle_member(Members& members, const ListedFile& file) {
-  const uint64_t hash =
-      checksum(file.etag, checksum(file.path, checksum(bytes_of(file.bytes), file.modified_ns)));
-  members.at(hash % members.size()) ^= hash;
-}
 
 struct Listing::State {
   Roots roots;
-  FileList list;
+  Path scratch;
+  uint64_t copied_by_ns = 0;
+  int64_t seen_us = steady_us();
+  FileList list{scratch};  // the files, and then the folders
+  uint64_t files_end = 0;
   std::vector<Mark> marks;
   uint64_t files = 0;
   uint64_t bytes = 0;
   uint64_t fingerprint = 0;
-  Members members{};
   uint64_t changes = 0;
   uint64_t folder_times = 0;
   uint64_t object_looks = 0;
   uint64_t newest_change_ns = 0;
-  uint64_t newest_object_ns = 0;
-  NameSketch sketch;
-  std::vector<ListedFile> oldest_by_pattern;
   std::string unmatched;
-  Path scratch;
 
   uint64_t weight() const { return bytes + files * kWeightPerFile; }
 
   void append(const ListedFile& file) {
-    if (files % kFilesPerMark == 0) marks.push_back({weight(), list.end()});
     list.append(file);
+    if (file.path.ends_with('/')) {
+      folder_times += checksum(file.path, file.changed_ns);
+      return;
+    }
+    if (files % kFilesPerMark == 0) marks.push_back({weight(), files_end});
+    files_end = list.end();
+    if (!is_s3_url(file.path)) changes += checksum(file.path, file.changed_ns);
+    newest_change_ns = std::max(newest_change_ns, file.changed_ns);
     ++files;
     bytes += file.bytes;
     fmt::memory_buffer text;
@@ -111,11 +87,16 @@ struct Listing::State {
     fingerprint = checksum({text.data(), text.size()}, fingerprint);
   }
 
+  FileState listed_state(const ListedFile& file, const std::optional<FileState>& now) const {
+    const bool may_be_copy = now && now->changed_ns <= copied_by_ns;
+    return {file.bytes, file.modified_ns, may_be_copy ? now->changed_ns : file.changed_ns, seen_us};
+  }
+
   InputFile open_unchanged(const ListedFile& expected) const {
     if (is_s3_url(expected.path))
       return InputFile(S3Object{S3Url::parse(expected.path), expected.bytes, expected.etag});
     InputFile file = roots.open(expected.path);
-    file.fix_state(listed_state(expected));
+    file.fix_state(listed_state(expected, copied_by_ns == 0 ? std::nullopt : state_of(file.descriptor())));
     return file;
   }
 };
@@ -152,7 +133,7 @@ class Listing::Cursor {
 
   void seek(uint64_t weight) {
     const Mark& mark = *std::prev(std::ranges::upper_bound(state_->marks, weight, {}, &Mark::weight));
-    reader_ = FileList::Reader(state_->list, mark.position, state_->list.end());
+    reader_ = FileList::Reader(state_->list, mark.position, state_->files_end);
     weight_ = mark.weight;
   }
 
@@ -164,63 +145,56 @@ class Listing::Cursor {
 };
 
 Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots,
-                 const Path& scratch, const ListingCutoff& cutoff) {
-  auto state = std::make_shared<State>(State{Roots(roots), FileList(scratch)});
-  state->scratch = scratch;
+                 const Path& scratch) {
+  auto state = std::make_shared<State>(State{Roots(roots), scratch});
   FileSorter sorter(scratch);
+  FileSort folders(scratch, FileSort::by_path);
+  const auto add_folder = [&](const std::string& path, const struct stat& status) {
+    folders.add(listed_file(path, status));
+  };
   for (const std::string& pattern : patterns) {
     bool matched = false;
-    std::optional<ListedFile> oldest;
     const auto add_file = [&](const std::string& path, const struct stat& status) {
       matched = true;
-      ListedFile file = listed_file(path, status);
-      if (file.changed_ns > cutoff.files_ns ||
-          (cutoff.skips_moved && was_moved_after(path, cutoff.files_ns)) || lies_under(cutoff.late, path))
-        return;
-      state->changes += checksum(path, file.changed_ns);
-      state->newest_change_ns = std::max(state->newest_change_ns, file.changed_ns);
-      if (file.bytes > 0 &&
-          (!oldest || std::tie(file.changed_ns, file.path) < std::tie(oldest->changed_ns, oldest->path)))
-        oldest = file;
-      sorter.add(std::move(file));
+      sorter.add(listed_file(path, status));
     };
     const auto add_object = [&](const S3Object& object) {
       matched = true;
-      if (object.modified_ns > cutoff.objects_ns) return;
       sorter.add({.path = object.url.text(), .bytes = object.bytes, .etag = object.etag});
-      state->newest_object_ns = std::max(state->newest_object_ns, object.modified_ns);
     };
     if (pattern.starts_with(kPathListMark))
       for_each_listed(pattern.substr(1), state->roots, add_file, add_object);
     else if (is_s3_url(pattern))
       state->object_looks += for_each_object(pattern, state->roots, add_object);
     else
-      state->folder_times += for_each_match(pattern, state->roots, add_file);
+      for_each_match(pattern, state->roots, add_file, add_folder);
     if (!matched) state->unmatched = pattern;
-    if (oldest) state->oldest_by_pattern.push_back(*oldest);
   }
   ListedFile numbered;
   sorter.finish([&](const ListedFile& file) {
     numbered = file;
     numbered.position = state->files;
     state->append(numbered);
-    state->sketch.add(file);
-    toggle_member(state->members, file);
   });
+  folders.finish([&](const ListedFile& folder) { state->append(folder); });
+  state->seen_us = steady_us();
   state_ = std::move(state);
+}
+
+Listing Listing::restore(const FileList& stored, const std::vector<Path>& roots, const Path& scratch,
+                         uint64_t copied_by_ns) {
+  auto state = std::make_shared<State>(State{Roots(roots), scratch, copied_by_ns});
+  for (FileList::Reader all(stored, 0, stored.end()); all.next();) state->append(all.file());
+  return Listing(std::move(state));
 }
 
 uint64_t Listing::files() const { return state_->files; }
 uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
-const Members& Listing::members() const { return state_->members; }
 uint64_t Listing::changes() const { return state_->changes; }
 uint64_t Listing::folder_times() const { return state_->folder_times; }
 bool Listing::is_one_look() const { return state_->folder_times == 0 && state_->object_looks <= 1; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
-uint64_t Listing::newest_object_ns() const { return state_->newest_object_ns; }
-const NameSketch& Listing::sketch() const { return state_->sketch; }
-const std::vector<ListedFile>& Listing::oldest_by_pattern() const { return state_->oldest_by_pattern; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
 
 std::string Listing::describe() const {
@@ -232,19 +206,40 @@ std::string Listing::describe() const {
   return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
-FileList::Reader Listing::reader() const { return {state_->list, 0, state_->list.end()}; }
+FileList::Reader Listing::reader() const { return {state_->list, 0, state_->files_end}; }
+FileList::Reader Listing::folders() const { return {state_->list, state_->files_end, state_->list.end()}; }
+const FileList& Listing::stored() const { return state_->list; }
 
-void Listing::for_each(const std::function<void(const ListedFile&)>& take) const {
+void Listing::for_each(const TakeFile& take) const {
   for (FileList::Reader all = reader(); all.next();) take(all.file());
 }
 
-Listing Listing::select(const std::function<bool(const ListedFile&)>& keeps) const {
-  auto kept = std::make_shared<State>(State{state_->roots, FileList(state_->scratch)});
-  kept->scratch = state_->scratch;
+void Listing::join(const Listing& other, const TakePair& take) const {
+  FileList::Reader others = other.reader();
+  bool has_more = others.next();
   for_each([&](const ListedFile& file) {
-    if (keeps(file)) kept->append(file);
+    for (; has_more && others.file().path < file.path; has_more = others.next())
+      take(nullptr, &others.file());
+    const bool is_in_both = has_more && others.file().path == file.path;
+    take(&file, is_in_both ? &others.file() : nullptr);
+    if (is_in_both) has_more = others.next();
   });
-  return Listing(std::move(kept));
+  for (; has_more; has_more = others.next()) take(nullptr, &others.file());
+}
+
+Listing Listing::derive(const std::function<void(const TakeFile&)>& make) const {
+  auto made =
+      std::make_shared<State>(State{state_->roots, state_->scratch, state_->copied_by_ns, state_->seen_us});
+  make([&](const ListedFile& file) { made->append(file); });
+  return Listing(std::move(made));
+}
+
+Listing Listing::select(const std::function<bool(const ListedFile&)>& keeps) const {
+  return derive([&](const TakeFile& keep) {
+    for_each([&](const ListedFile& file) {
+      if (keeps(file)) keep(file);
+    });
+  });
 }
 
 ListedPieces Listing::pieces(const std::vector<uint32_t>& numbers, uint32_t count) const {
@@ -267,10 +262,20 @@ InputPieces Listing::shares(const std::vector<uint32_t>& numbers, uint32_t count
 
 void Listing::check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const {
   const ListedPieces all = pieces(numbers, count);
-  while (const std::optional<ListedPiece> piece = all()) {
-    // Opening a file checks it too, and says what is wrong, but takes ten system calls.
-    if (!is_s3_url(piece->file.path) && state_of(piece->file.path) != listed_state(piece->file)) open(*piece);
+  std::vector<std::string> troubles;
+  for (auto piece = all(); piece && troubles.size() < kFilesDescribed; piece = all()) {
+    if (is_s3_url(piece->file.path)) continue;
+    const std::optional<FileState> now = state_of(piece->file.path);
+    try {
+      // Opening a file checks it too, and says what is wrong, but takes ten system calls.
+      if (now != state_->listed_state(piece->file, now)) open(*piece);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kBadInput) throw;
+      troubles.emplace_back(error.what());
+    }
   }
+  if (!troubles.empty())
+    fail(Fault::kBadInput, "input is missing or has changed: {}", fmt::join(troubles, "; "));
 }
 
 }  // namespace prefixsort

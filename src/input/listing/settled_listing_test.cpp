@@ -14,11 +14,11 @@ class SettledListingTest : public InputTest {
   Listing list(const std::string& pattern = "*/*") const { return {{folder_ / pattern}, {folder_}, folder_}; }
   // With an arrival before each walk.
   std::string read_busy(const std::function<Listing()>& walk) {
-    const TimedListing settled = settle_listing([&] {
+    const Listing settled = settle_listing([&] {
       write(fmt::format("new/{}", ++walks_), "");
       return walk();
     });
-    return read_all(settled.files.shares({0}, 1));
+    return read_all(settled.shares({0}, 1));
   }
   void write_old(const std::string& name, const std::string& text) {
     fs::last_write_time(write(name, text), fs::file_time_type::clock::now() - std::chrono::hours(1));
@@ -53,11 +53,11 @@ TEST_F(SettledListingTest, AFileThatOnlyTheChosenWalkMissesIsNamed) {
 
 TEST_F(SettledListingTest, AMoveThatEndsIsNoFailure) {
   write_old("in/a", "a");
-  const TimedListing settled = settle_listing([&] {
+  const Listing settled = settle_listing([&] {
     if (++walks_ == 2) fs::rename(folder_ / "in", folder_ / "done");
     return list();
   });
-  EXPECT_EQ(settled.files.describe(), folder_ / "done/a");
+  EXPECT_EQ(settled.describe(), folder_ / "done/a");
 }
 
 TEST_F(SettledListingTest, ArrivalsMayChangeTheirNamesOrBeLinks) {

@@ -2,13 +2,6 @@
 
 namespace prefixsort {
 
-bool FailedReaders::note_listing(NodeId node, Fault fault) {
-  constexpr size_t kMostListers = 3;
-  machines_.insert(world_.machine(node));
-  return machines_.size() >= kMostListers ||
-         (are_half() && (fault == Fault::kBadInput || machines_.size() > 1));
-}
-
 // A machine with trouble of its own fails its own share first, so it is known before it gets another's.
 bool FailedReaders::note_sort(NodeId node, const Ids& splits) {
   const bool is_new = machines_.insert(world_.machine(node)).second;

@@ -14,37 +14,7 @@ namespace {
 // The bound on sorting bytes has room for this many sorts a node. The budget pays for more.
 constexpr uint64_t kFreeGenerations = 3;
 
-std::string describe_unconfirmed(const JobSetting& job) {
-  return fmt::format(
-      "too few other machines have seen the files that {} lists for {}; check the nodes' mounts",
-      job.world.nodes.at(job.input.listings(0).node()).name, job.record.spec().input());
-}
-
 }  // namespace
-
-// A mount may be absent or stale, so it takes two machines, and more than those that may see other files.
-bool Sourcing::Votes::suffice() const {
-  const auto doubts = std::ranges::count_if(open, [&](uint32_t machine) { return !same.contains(machine); });
-  return same.size() >= 2 && std::cmp_greater(same.size(), doubts);
-}
-
-std::optional<Sourcing::Votes> Sourcing::unconfirmed() const {
-  if (!splits_.shared() || job_.input.listings().empty() || job_.plan || !members_.empty())
-    return std::nullopt;
-  const World& world = job_.world;
-  Votes votes{.same = {world.machine(job_.input.listings(0).node())}};
-  for (const NodeId node : job_.sort_ms | std::views::keys) votes.same.insert(world.machine(node));
-  for (const uint64_t source : job_.files.sources | std::views::keys)
-    votes.same.insert(world.machine(origin_of(source)));
-  for (const uint64_t source : sorts_ | std::views::keys) {
-    if (world.up(origin_of(source))) votes.open.insert(world.machine(origin_of(source)));
-  }
-  for (NodeId node = 0; node < job_.nodes(); ++node) {
-    if ((world.keeps(node) && world.nodes[node].input_hangs) || job_.failed_readers.contains(node))
-      votes.open.insert(world.machine(node));
-  }
-  return votes.suffice() ? std::nullopt : std::optional(votes);
-}
 
 bool Sourcing::readable(uint64_t source) const {
   const auto found = job_.files.sources.find(source);
@@ -186,17 +156,6 @@ void Sourcing::assign(std::vector<bool> covered) {
       anyone.push_back(node);
     }
   }
-  // Machines that have seen the files get only their part of the first round, so that work is left for others
-  // to confirm them by. None gets any while that would not be enough.
-  const std::optional<Votes> votes = unconfirmed();
-  if (votes) {
-    Votes hoped = *votes;
-    for (const NodeId node : anyone) hoped.same.insert(job_.world.machine(node));
-    std::erase_if(anyone, [&](NodeId node) {
-      return !hoped.suffice() ||
-             (open.size() < covered.size() && votes->same.contains(job_.world.machine(node)));
-    });
-  }
   if (!anyone.empty()) hung.clear();
   if (open.size() < covered.size()) anyone.resize(std::min(anyone.size(), most_stand_ins_));
   std::map<NodeId, Ids> shares;
@@ -217,13 +176,7 @@ void Sourcing::assign(std::vector<bool> covered) {
     load[reader] += splits_.weight(open[at]);
     shares[reader].push_back(open[at]);
   }
-  // Late listings wait for every node, even one whose source has no keys.
-  if (splits_.local() && !std::ranges::all_of(open, std::bind_front(&Splits::fixed, &splits_))) {
-    for (uint64_t split = 0; split < covered.size(); ++split) {
-      if (covered[split] && !job_.world.up(splits_.holders(split).front())) unreadable.push_back(split);
-    }
-  }
-  if (!unreadable.empty()) job_.blocked = votes ? describe_unconfirmed(job_) : splits_.describe(unreadable);
+  if (!unreadable.empty()) job_.blocked = splits_.describe(unreadable);
   if (!hung.empty()) job_.blocked = job_.describe_hangs(hung);
 
   // Sorts take turns on each node, so a job that waits may do what it can. The last ones need a place.
@@ -295,7 +248,6 @@ Ids Sourcing::late_sorts() const {
 // Others race the late sorts, if they can read their splits.
 void Sourcing::mark_overdue() {
   if (splits_.local() || (job_.crashed.empty() && generation_ >= kFreeGenerations)) return;
-  if (unconfirmed()) return;  // those that have ended may not take over
   // One race at a time: if the racers are as slow, the input is to blame.
   if (std::ranges::any_of(sorts_, [](const auto& entry) { return entry.second.overdue; })) return;
   for (const uint64_t source : late_sorts()) {
@@ -358,10 +310,8 @@ void Sourcing::advance(bool wanted) {
   splits_sorted_ = std::max(newest.splits, best.splits);
   if (best.splits == splits_.count()) {
     job_.lacks_removals = false;  // other sorts had them
-    if (unconfirmed())
-      job_.blocked = describe_unconfirmed(job_);
-    else if (!join_sources(best.sources))
-      adopt(std::move(best.sources));
+    const bool is_fixed = job_.plan || splits_.count() == 0 || splits_.fixed(0);
+    if (is_fixed && !join_sources(best.sources)) adopt(std::move(best.sources));
     return;
   }
   can_replace_ = true;

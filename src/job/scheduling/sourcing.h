@@ -45,16 +45,6 @@ class Sourcing {
     size_t splits = 0;
   };
 
-  // Of machines, on the listing of shared input.
-  struct Votes {
-    std::set<uint32_t> same;  // the lister's, and those whose sorts have found the same files
-    std::set<uint32_t> open;  // that hang, have failed or are still sorting
-
-    bool suffice() const;
-  };
-
-  // Nothing once they suffice.
-  std::optional<Votes> unconfirmed() const;
   bool readable(uint64_t source) const;
   std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
   Cover cover(bool newest_first) const;

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "job/planning/file_owners.h"
-#include "leader/planning/listing_witnesses.h"
+#include "job/planning/local_survey.h"
+#include "leader/planning/shared_survey.h"
 
 namespace prefixsort {
 
@@ -21,20 +21,14 @@ class InputSurvey {
   bool local() const { return record_.spec().input_kind() == pb::INPUT_LOCAL; }
   uint64_t most_files() const { return most_listed_files(record_.nodes(), job_.memory_bytes); }
   void fix_datasets();
-  void ask(NodeId node);
-  void take(NodeId node, const Reply& reply);
-  void note_error(NodeId node, const Error& error);
-  void check_matches();
-  void renew_samples();
-  bool start_second_looks();
-  bool awaits_witnesses();
-  bool has_owners();
-  void compare(NodeId node, const pb::CompareListings& listings);
+  void start_listing();
+  void list_local();
+  void ask(NodeId node, const pb::ListInput& list);
+  void check_matches(const Listings& listings);
   bool start_digests();
   void digest(NodeId node, const pb::SortSplits& command);
   void digest_elsewhere(NodeId failed, const pb::SortSplits& command);
   void leave_hung_digests();
-  bool awaits_listings();
   void start_lineage();
   void store();
 
@@ -43,16 +37,13 @@ class InputSurvey {
   pb::JobInput& input_ = job_.input;
   std::optional<FileMatcher> matcher_;  // while the base's files may yet be found
   uint64_t generation_ = 1;
-  std::set<NodeId> unlisted_;  // for shared files, any one of these will do
-  std::set<NodeId> asked_;
-  std::set<NodeId> compared_;
-  Listings listed_;  // and not yet stored
-  Listings fixed_;   // stored, and kept for their samples while other nodes have yet to list
-  std::optional<std::map<NodeId, pb::CompareListings>> unconfirmed_;  // of `listed_`
-  std::optional<ListingWitnesses> witnesses_;
-  bool is_overruled_ = false;  // they have had the first listing dropped
-  bool has_renewed_ = false;
-  bool has_looked_again_ = false;  // at `listed_`
+  std::optional<SharedSurvey> shared_;
+  std::optional<LocalSurvey> local_;
+  bool is_listing_ = false;
+  std::map<NodeId, unsigned> calls_;
+  Listings listed_;  // proved, and not yet stored
+  std::vector<pb::FileListing>
+      unproved_;  // that release 0.7.0 or an earlier one has stored, and begun to sort
   bool guessed_ = false;
   std::set<NodeId> listing_;                                         // whose calls are open
   std::map<uint64_t, std::pair<NodeId, pb::SortSplits>> digesting_;  // the calls that are waited for

@@ -9,13 +9,11 @@ namespace prefixsort {
 // Names count as sorting bytes. The cut falls between two characters.
 std::string shortened(std::string names);
 
-// Lists the files that the patterns match here. For `local` input, {node} stands for this node's name.
-pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput& request);
 // The files that a job fixed as its input, but for the known ones. Throws kBadInput, naming them, if they are
 // no longer as they were.
 Listing list_new_files(NodeContext& node, uint64_t job, const pb::SortSplits& command);
 // For a node that has read its share. Throws kBadInput if a shared file on tmpfs has other bytes than it had.
-void check_tmpfs_contents(NodeContext& node, const pb::SortSplits& command, const Task& task);
+void check_tmpfs_contents(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task);
 
 // Those of a listing that a command names. A node's own files are a single split.
 struct Shares {

@@ -191,7 +191,7 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
     metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
   const auto vouch = [&](const Totals&) {
     files.check_unchanged(shares, count);
-    check_tmpfs_contents(node, command, task);
+    check_tmpfs_contents(node, job, command, task);
   };
   const auto sort = [&](const KeptHashes* kept) {
     sort_pieces(node, job, command, task, stoppable(files.shares(shares, count), task),

@@ -51,4 +51,4 @@ def show(control):
     if status.get("state") != "committed":
         return control, f"{status.get('state')}: {str(status.get('error'))[:200]}"
     has_it = b"day2" in c.keys("t")
-    return not has_it, f"committed, with day2's old key: {has_it}; {c.log_lines('n0', 'listing_overruled')}"
+    return not has_it, f"committed, with day2's old key: {has_it}; {c.log_lines('n0', 'stale_view')}"

@@ -1,4 +1,4 @@
-"""A `--local` job has sorted three nodes' files and waits for the fourth. A file is moved from that node's
+"""A `--local` job has listed three nodes' files and waits for the fourth. A file is moved from that node's
 folder to another's, and the node returns. The control moves it before the job."""
 
 import os
@@ -18,7 +18,7 @@ def show(control):
     until(lambda: not c.is_up(late), "the node to be down")
     moved = write(data / ("n0" if control else late) / "moved", [b"moved\n"])
     job = c.detach("submit", "t", "--local", data / "{node}" / "*")
-    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first sorts")
+    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first lists")
     if not control:
         os.rename(moved, data / "n0" / "moved")
     c.start_all()

@@ -49,7 +49,7 @@ def show(control, load=False):
     time.sleep(2)
     os.rename(write(Path(ROOT, "draft"), [b"new\n"]), data / "n1" / "day" / "new")
     if not control:
-        after_walks(data / "n1", 3, lambda: os.rename(moved, data / "n0" / "day" / "moved"))
+        after_walks(data / "n1", 2, lambda: os.rename(moved, data / "n0" / "day" / "moved"))
     os.kill(pid, signal.SIGCONT)
     said = client.communicate(timeout=120)[0]
     if client.returncode != 0:

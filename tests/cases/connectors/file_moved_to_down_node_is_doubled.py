@@ -1,4 +1,4 @@
-"""A `--local` job has sorted three nodes' files, 2,000 each, and waits for the fourth. One of those files is
+"""A `--local` job has listed three nodes' files, 2,000 each, and waits for the fourth. One of those files is
 renamed into that node's folder, and the node returns. The control moves it before the job."""
 
 import os
@@ -19,7 +19,7 @@ def show(control):
     until(lambda: not c.is_up(late), "the node to be down")
     moved = write(data / (late if control else "n0") / "moved", [b"moved\n"])
     job = c.detach("submit", "t", "--local", data / "{node}" / "*")
-    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first sorts")
+    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first lists")
     if not control:
         os.rename(moved, data / late / "moved")
     c.start_all()

@@ -43,7 +43,7 @@ def show(control):
     mounts[other].resume()
     status, _ = c.follow(job, 40)
     if status.get("state") != "committed":
-        logged = c.log_lines(leader, "listing_overruled")
+        logged = c.log_lines(leader, "stale_view")
         return True, f"{status.get('state')}: {str(status.get('error'))[:200]} {logged}"
     count = len(c.keys("t"))
     return count not in (1000, 1010, 1020), f"committed {count} keys"

@@ -26,7 +26,7 @@ def show(control):
     c.kill(4)
     until(lambda: [node for node in c.status().get("nodes", []) if node["state"] == "down"], "n4 to be down")
     job = c.detach("submit", "t", "--local", f"{ROOT}/in/shared/*")
-    until(lambda: c.json("job", "status", job, "--json")["done"] == 4, "the first sorts")
+    until(lambda: c.json("job", "status", job, "--json")["done"] == 4, "the first lists")
     c.follow(job, 2)
     c.kill(*range(4))
     c.unmounted = () if control else (0,)

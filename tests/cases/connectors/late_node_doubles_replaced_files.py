@@ -1,4 +1,4 @@
-"""All nodes see one folder. A `--local` job waits for a node that is down, and once the others have sorted,
+"""All nodes see one folder. A `--local` job waits for a node that is down, and once the others have listed,
 every file is replaced by a copy, as `rsync` does. The node returns. In the control, the files stay.
 
 Files that several nodes see must be read once, or the job must fail: no key may be duplicated."""
@@ -19,7 +19,7 @@ def show(control):
     c.kill(late)
     until(lambda: not c.is_up(late), "the node to be missed")
     job = c.detach("submit", "t", "--local", data / "*")
-    until(lambda: sum(bool(c.files(f"n{node}", "source-*")) for node in range(4)) == 3, "three sorts")
+    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "three lists")
     for path in [] if control else list(data.iterdir()):
         Path(write(data / ".new", [path.read_bytes()])).rename(path)
     c.start_all()

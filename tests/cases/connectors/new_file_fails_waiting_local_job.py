@@ -1,6 +1,6 @@
-"""Each node has a folder on FUSE. A `--local` job has sorted the files of three nodes, and waits for the
-fourth. Meanwhile a crawler begins the next night's file on n0, and keeps writing. That file is no part of the
-job, so the job must commit. In the control, the folders are read without FUSE."""
+"""Each node has a folder on FUSE. A `--local` job has listed the files of three nodes, and waits for the
+fourth. Meanwhile a crawler begins the next night's file on n0, and keeps writing. The input is not fixed
+yet, so the job must commit every old key once, or fail and name that file. The control has no FUSE."""
 
 import os
 import threading
@@ -28,12 +28,13 @@ def show(control):
     c.kill(late := "n3" if c.leader() != "n3" else "n2")
     until(lambda: not c.is_up(late), "the node to be down")
     job = c.detach("submit", "t", "--local", f"{folder}/{{node}}/*")
-    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first sorts")
+    until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first lists")
     threading.Thread(target=crawl, args=[new := f"{store}/n0/new"], daemon=True).start()
     until(lambda: os.path.exists(new), "the new file")
     c.start_all()
     status, _ = c.follow(job, 40)
     if status.get("state") != "committed":
-        return True, f"{status.get('state')}: {status.get('error')}"
-    count = len(c.keys("t"))
-    return count != 4000, f"committed {count} keys"
+        error = str(status.get("error"))
+        return "n0/new changed" not in error, f"{status.get('state')}: {error}"
+    count = sum(key != b"next night" for key in c.keys("t"))
+    return count != 4000, f"committed {count} old keys"

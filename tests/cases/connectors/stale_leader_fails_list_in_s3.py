@@ -1,5 +1,6 @@
 """A `--shared-list` lies in S3, and names files on a mount. The leader's machine has a stale view of that
-mount. With one machine at fault the job must commit. In the control, the list is a file."""
+mount. Its file is the newer, so nothing proves it stale: the job must commit the others' file, or fail and
+name it and the machine. In the control, the list is a file."""
 
 from s3_fixture import BUCKET, node_environment
 
@@ -24,4 +25,6 @@ def show(control):
     c.make_leader("n0", restart)
     source = f"{ROOT}/in/list" if control else f"s3://{BUCKET}/list"
     status, _, said = c.attempt("submit", "t", "--shared-list", source, "--patience", "30s")
-    return status != 0 or len(c.keys("t")) != 5000, f"submit exits {status}: {said[-300:]}"
+    is_clear = status == 1 and f"differ on {path}" in said and "n0" in said
+    is_right = len(c.keys("t")) == 5000 if status == 0 else is_clear
+    return not is_right, f"submit exits {status}: {said[-300:]}"

@@ -33,6 +33,7 @@ def show(control):
     mount.resume()
     status, _ = c.follow(job, 30)
     if status.get("state") != "committed":
-        return status.get("state") != "failed", f"{status.get('state')}: {str(status.get('error'))[:80]}"
+        said = status.get("error") or status.get("waiting_for")
+        return f"differ on {shared}/" not in str(said), f"{status.get('state')}: {said}"
     count = len(c.keys("t"))
     return count != 20_000, f"committed {count} keys, where the shared folder has 20000"

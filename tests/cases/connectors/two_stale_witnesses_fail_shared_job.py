@@ -1,6 +1,6 @@
 """Two machines of seven, n0 and n1, have restarted without the mount, and see an old file that lies under the
-mount point. The leader and four more see the shared folder. A machine that sees other files leaves its share
-to the rest, so the job must commit. In the control, the two machines are n5 and n6."""
+mount point. The leader and four more see the shared folder. Nothing proves which is right, so the job must
+commit that folder, or fail and name a stale machine and a file. In the control, the two are n5 and n6."""
 
 from pathlib import Path
 
@@ -26,6 +26,7 @@ def show(control):
         restart(leader)
     status, _, said = c.attempt("submit", "t", "--shared", shared / "*", "--patience", "40s")
     if status != 0:
-        return True, f"exit {status}: {said[-500:]}; {leader} logs {c.log_lines(leader, 'overruled')}"
+        is_clear = status == 1 and f"differ on {shared}/" in said and any(name in said for name in stale)
+        return not is_clear, f"exit {status}: {said[-500:]}"
     count = len(c.keys("t"))
     return count != 20_000, f"committed {count} keys"

@@ -1,0 +1,47 @@
+# A job's input is one stored list
+
+## The problem
+
+Up to 0.7.0 no file name crossed the network, because a million names do not fit a node's 256 KiB of sorting bytes ([input.md](input.md)). The catalogue held a fingerprint,
+and each reader walked the folders again to find the files that had it. Every question that a list answers at a glance then needed a mechanism of its own:
+
+| Question | 0.7.0 | Where it broke |
+|---|---|---|
+| Which files came later? | Cut-off times, then 2,048 linear equations over hashes | Over 1,200 busy folders, or marked folders five times a second |
+| Which file is missing? | A sketch of names | Over three files |
+| Whose view is right? | Two votes, then the fullest view, then a count of sorts | `stale-majority-commits-short`; in `one-stale-wins-second-vote` one stale machine of three cost 1,000 keys |
+| Do two nodes share a file? | 256 samples, 128 links, 64 folders, 32 looks | `containers-double-one-of-many-links` |
+| What if a node is down? | Fix the others' lists first, and renew their samples | A file that moved to or from it was doubled or lost |
+
+## The rule
+
+Names decide no order, so the list counts as `load`, like an upload. It is proved once and stored on nodes, and readers open only what is in it. [The manual](../docs/input.md#which-files-a-job-reads) has the rule.
+
+The leader never holds a list, only its fingerprint and up to four holders. A list is a file of records in order of path, so every comparison is a merge or an external sort in a few megabytes.
+A machine whose own walk has the fingerprint has the list already, so a still folder costs no `load` bytes. It walks once, where 0.7.0 walked two to seven times.
+
+## Options
+
+These were weighed on paper against the cases, and not built.
+
+- **The list in the catalogue.** A million records are about 130 MB, through etcd and a leader that may have 64 MiB.
+- **The union of all views.** It loses nothing, but it commits the leftovers under a bare mount point, and one stale cache fails every job with a deleted file.
+- **The newest folder wins.** A bare mount point is often newer than the folder that belongs there, so two unmounted machines would prove that all its files were deleted.
+- **The same, if the inode is equal.** Machines from one image have equal inodes for their own folders, and FUSE may make them up. A file that both sides see in that folder, on its device, is better evidence, and was chosen.
+- **Wait until all walks are equal.** They never are while files arrive every 2 ms. So the list is made after the views, and each difference is looked up by name.
+- **Sort the `--local` files of the nodes that are up, and check when the last returns.** That saves one sort's time after an outage, though the late node's sort takes as long. But a file that came from the
+  down node looks just like one that arrived later. Nothing is now sorted until all have listed.
+- **Sync the lists.** That adds a flush to every small job. A list is on two nodes or more and is checked against the fingerprint. If all copies are gone, one walk that finds just the same files will do, which also
+  lets a job of 0.7.0 finish.
+
+## What it costs
+
+- One machine with leftovers under its mount point now fails a job at `--patience`, where a majority used to overrule it. Nothing tells it from the one sound machine among stale ones.
+- A file that is still being written when the last node returns is part of a `--local` job, and fails it.
+- If any `--local` file is on FUSE, all nodes read 8 KiB of each of their files.
+- While files arrive, every machine fetches the list from the one that made it. That was not measured on a large cluster.
+
+## Clocks
+
+A rewrite within a file system's tick leaves the times as they were, so a reader waits for the tick to end. 0.7.0 judged that by its own clock, and `server-clock-behind` committed a blend.
+A tick that had begun when a state was seen has ended one tick later on any clock, so readers now wait for that: 10 ms after the listing, or up to 2 s where times have whole seconds.

@@ -1,0 +1,69 @@
+#include "input/listing/list_check.h"
+
+#include "input/test_support.h"
+
+namespace prefixsort {
+namespace {
+
+using enum ListCheck::Verdict;
+
+class ListCheckTest : public InputTest {
+ protected:
+  Listing walk() const { return {{folder_ / "*/*"}, {folder_}, folder_}; }
+
+  // As a machine lists it that lacks one file, and whose folders are so much newer.
+  Listing list_elsewhere(const std::string& lacking, int64_t newer_ns) const {
+    const Listing own = walk();
+    FileList stored(folder_);
+    for (FileList::Reader all(own.stored(), 0, own.stored().end()); all.next();) {
+      ListedFile entry = all.file();
+      if (entry.path.ends_with('/')) {
+        entry.modified_ns += newer_ns;
+        entry.changed_ns += newer_ns;
+      }
+      if (entry.path != folder_ / lacking) stored.append(entry);
+    }
+    return Listing::restore(stored, {folder_}, folder_);
+  }
+
+  const Path first_ = write("one/a", "a");
+  const Path second_ = write("one/b", "b");
+  const Path alone_ = write("two/c", "c");
+};
+
+TEST_F(ListCheckTest, ArrivalsBeforeAndAfterTheListChangeNothing) {
+  const Listing view = walk();
+  write("three/d", "d");
+  const Listing list = walk();
+  write("one/e", "e");
+  EXPECT_EQ(check_list(list, view).verdict, kAgrees);
+}
+
+TEST_F(ListCheckTest, OnlyANewerFolderExcusesAListThatLacksAFile) {
+  for (const int64_t newer_ns : {-1, 0, 1}) {
+    const ListCheck check = check_list(list_elsewhere("one/b", newer_ns), walk());
+    EXPECT_EQ(check.verdict, newer_ns > 0 ? kIsBehind : kObjects);
+    EXPECT_EQ(check.file, second_);
+  }
+}
+
+TEST_F(ListCheckTest, ABareMountPointProvesNothingHoweverNew) {
+  EXPECT_EQ(check_list(list_elsewhere("two/c", 1'000'000), walk()).verdict, kObjects);
+}
+
+TEST_F(ListCheckTest, AMachineThatLacksAListedFileObjectsOnlyWithANewerFolder) {
+  const Listing older = list_elsewhere("none", -1'000'000'000'000);
+  const Listing newer = list_elsewhere("none", 1'000'000'000'000);
+  std::filesystem::remove(second_);
+  EXPECT_EQ(check_list(older, walk()).verdict, kObjects);
+  EXPECT_EQ(check_list(newer, walk()).verdict, kIsBehind);
+}
+
+TEST_F(ListCheckTest, AFileThatHasMovedPastTheListerIsNoticed) {
+  const Listing view = walk();
+  std::filesystem::rename(second_, folder_ / "two/b");
+  EXPECT_TRUE(check_list(list_elsewhere("two/b", 0), view).has_leavers);
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,182 @@
+#include "node/listing/list_input.h"
+
+#include "input/listing/file_identity.h"
+#include "input/listing/list_check.h"
+#include "input/listing/settled_listing.h"
+#include "input/tmpfs_contents.h"
+#include "job/planning/known_files.h"
+#include "node/listing/input_files.h"
+#include "node/listing/job_lists.h"
+#include "node/listing/known_set.h"
+
+namespace prefixsort {
+namespace {
+
+// Whether a file is probably in the version before `generation`.
+bool is_recalled(const ListedFile& file, const FileHistory::Recalled& past, uint64_t generation) {
+  return past.generation < generation && past.stored_bytes == file.bytes && file.bytes > 0;
+}
+
+// Adds up the files that the node recalls, and returns the others.
+Listing recall(NodeContext& node, const Listing& files, const pb::ListInput& request,
+               pb::ListedInput::Recalled& recalled) {
+  const std::shared_ptr<FileHistory> history = node.file_histories.open(request.secret());
+  FileSum sum(request.secret());
+  const auto recall_next = history->recall_each(files.reader());
+  const Listing rest = files.select([&](const ListedFile& file) {
+    const FileHistory::Recalled past = recall_next();
+    if (!is_recalled(file, past, request.generation())) {
+      if (past.generation < request.generation() && past.stored_bytes > 0 && recalled.resized().empty())
+        recalled.set_resized(shortened(file.path));
+      return true;
+    }
+    const bool has_text = past.text_bytes != FileHistory::kUnknown;
+    if (!past.digest || !has_text) recalled.set_lacks_digests(true);
+    sum.add(PieceDigest{0, file.bytes, past.digest.value_or(0), has_text ? past.text_bytes : file.bytes});
+    return false;
+  });
+  *recalled.mutable_sum() = sum.entry();
+  if (const auto marks = mark_known(files, rest, request.local())) *recalled.mutable_marks() = *marks;
+  recalled.mutable_marks()->set_generation(request.generation());
+  return rest;
+}
+
+pb::ListedInput summarize(const Listing& files) {
+  pb::ListedInput listed;
+  listed.set_unmatched(files.unmatched());
+  listed.mutable_listing()->set_fingerprint(files.fingerprint());
+  return listed;
+}
+
+class Lister {
+ public:
+  Lister(NodeContext& node, uint64_t job, const pb::ListInput& request)
+      : node_(node), request_(request), lists_(node, job, request.local()), held_(node.input_files.of(job)) {}
+
+  pb::ListedInput witness() const {
+    const Listing view = take_view();
+    lists_.keep(node_.self.node, view);
+    return summarize(view);
+  }
+
+  pb::ListedInput check() const {
+    std::unique_lock lock(held_->mutex);
+    const std::optional<Listing> view = held_->value.view;
+    lock.unlock();
+    // The lister's own copy has the times of its folders.
+    const std::optional<Listing> list = lists_.fetch(request_.check());
+    if (!list) fail(Fault::kUnreachable, "the lister has lost the list of the job's files");
+    ListCheck check = check_list(*list, view ? *view : take_view());
+    if (check.has_leavers && check.verdict != ListCheck::Verdict::kObjects)
+      check = check_list(*list, take_view());
+    pb::ListedInput checked;
+    checked.set_verdict(static_cast<pb::ListedInput::Verdict>(check.verdict));
+    checked.set_differs_on(shortened(check.file));
+    return checked;
+  }
+
+  pb::ListedInput compare() const {
+    const auto cluster = node_.cluster.get();
+    pb::ListedInput compared;
+    CommonFiles common(node_.store.scratch());
+    for (const pb::FileListing& listing : request_.lists()) {
+      const auto files = listing.node() == node_.self.node ? lists_.find(listing) : lists_.fetch(listing);
+      if (!files)
+        fail(Fault::kUnreachable, "cannot get the list of {}'s files",
+             cluster->nodes.at(listing.node()).name);
+      if (request_.lists_size() > 1) common.add(listing.node(), *files);
+    }
+    const auto [needless, overlap] = common.finish();
+    if (overlap) {
+      fail(Fault::kBadInput,
+           "nodes {} and {} would both read {:.300}; give each its own files with {{node}}, name one of them "
+           "with --nodes, or use --shared",
+           cluster->nodes.at(overlap->first).name, cluster->nodes.at(overlap->second).name, overlap->path);
+    }
+    compared.mutable_needless()->Assign(needless.begin(), needless.end());
+    return compared;
+  }
+
+  pb::ListedInput list() const {
+    const auto earlier = request_.has_earlier() ? lists_.find(request_.earlier()) : std::nullopt;
+    Listing files = settle_listing([&] { return lists_.walk(request_.patterns()); }, earlier);
+    pb::ListedInput listed = summarize(files);
+    pb::FileListing& listing = *listed.mutable_listing();
+    listing.set_node(node_.self.node);
+    listing.add_holders(node_.self.node);
+    listing.set_files(files.files());
+    listing.set_changes(files.changes());
+    listing.set_names(shortened(files.describe()));
+    listing.set_listed_ns(unix_ns());
+    if (request_.local()) {
+      files = identify(files, earlier, listed);
+    } else {
+      hold(&HeldInput::view, files);
+      const TmpfsContents contents = read_tmpfs_contents(files);
+      listing.set_tmpfs_fingerprint(contents.files.fingerprint());
+      listing.set_tmpfs_checksum(contents.checksum);
+    }
+    lists_.keep(node_.self.node, files);
+    if (files.files() <= request_.most_sizes())
+      files.for_each([&](const ListedFile& file) { listed.add_sizes(file.bytes); });
+    if (const auto kept = node_.kept_hashes.find(request_.table(), request_.base_job()))
+      listing.set_kept_keys(kept->header().totals().keys());
+    if (!request_.secret().empty())
+      hold(&HeldInput::rest, recall(node_, files, request_, *listed.mutable_recalled()));
+    return listed;
+  }
+
+ private:
+  void hold(std::optional<Listing> HeldInput::* which, const Listing& files) const {
+    const std::lock_guard lock(held_->mutex);
+    held_->value.*which = files;
+  }
+
+  Listing take_view() const {
+    Listing view = lists_.walk(request_.patterns());
+    hold(&HeldInput::view, view);
+    return view;
+  }
+
+  Listing identify(const Listing& files, const std::optional<Listing>& earlier,
+                   pb::ListedInput& listed) const {
+    if (const std::string leaver = earlier ? find_leaver(*earlier, files) : ""; !leaver.empty())
+      listed.set_unrest(fmt::format("{} left {} while the files were listed", shortened(leaver), node_.name));
+    if (request_.has_earlier() && !earlier) listed.set_unrest(node_.name + " has lost the list of its files");
+    FileIdentifier identifier(files, request_.with_ends());
+    Listing identified = files.derive([&](const TakeFile& take) {
+      files.join(earlier.value_or(files), [&](const ListedFile* now, const ListedFile* then) {
+        if (now == nullptr) return;
+        ListedFile file = identifier.identify(*now);
+        file.is_arrival = then == nullptr;
+        take(file);
+      });
+    });
+    listed.set_needs_ends(identifier.has_seen_fuse());
+    return identified;
+  }
+
+  NodeContext& node_;
+  const pb::ListInput& request_;
+  JobLists lists_;
+  std::shared_ptr<PerJob<HeldInput>::Locked> held_;
+};
+
+}  // namespace
+
+pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput& request) {
+  const Lister lister(node, job, request);
+  if (request.as_witness()) return lister.witness();
+  if (request.has_check()) return lister.check();
+  if (request.lists().empty()) return lister.list();
+  try {
+    return lister.compare();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable && error.fault() != Fault::kDisk) throw;
+    pb::ListedInput failed;
+    failed.set_unrest(fmt::format("{} {}", node.name, error.what()));
+    return failed;
+  }
+}
+
+}  // namespace prefixsort
