@@ -9,6 +9,8 @@
 #include "net/spare_lane.h"
 #include "node/copies/repairing.h"
 #include "node/listing/input_files.h"
+#include "node/listing/job_lists.h"
+#include "node/listing/list_input.h"
 #include "node/origin/removal_lists.h"
 #include "node/origin/sample_tree.h"
 #include "node/origin/sorting.h"
@@ -63,7 +65,7 @@ Read within_room(Read read, const ReplyRoom& room, const Incoming& call) {
 
 }  // namespace
 
-Node::Node(const ClusterFile& cluster, NodeId id)
+Node::Node(AgreedConfig& agreed, const ClusterFile& cluster, NodeId id)
     : context_(cluster, id),
       catalog_({.cluster = [this] { return context_.cluster.get(); },
                 .self = id,
@@ -79,7 +81,9 @@ Node::Node(const ClusterFile& cluster, NodeId id)
                       // keepers.
                       context_.network.call(peer, request.SerializeAsString(), {charge, timeout_ms, lane},
                                             std::move(done));
-                    }}) {
+                    }}),
+      config_sync_(agreed, context_.network, id),
+      gate_(agreed, context_.network, id) {
   context_.network.serve([this](const Call& call) { receive(call); });
 }
 
@@ -91,19 +95,13 @@ void Node::run() {
     repeat(tick, [&] {
       backlog_.age(tick.count());
       loaders_.look();
+      gate_.tick();
       catalog_.poll_keepers();
       membership_.send_heartbeat();
     });
   });
-  const std::jthread elections([&] {
-    repeat(tick, [&] {
-      context_.cluster.poll();
-      membership_.follow_election();
-    });
-  });
-  std::jthread sharing;
-  if (!context_.cluster.get()->local)
-    sharing = std::jthread([&] { repeat(1s, [&] { config_sync_.step(membership_.leader()); }); });
+  const std::jthread elections([&] { repeat(tick, [&] { membership_.follow_election(); }); });
+  const std::jthread renewals([&] { repeat(tick, [&] { membership_.renew_config(); }); });
   // A check can take minutes, and neither it nor the probe may wait for other upkeep.
   const std::jthread probing([&] { repeat(1s, [&] { context_.store.watch_disk(); }); });
   Scrubber scrubber(context_, catalog_);
@@ -112,7 +110,7 @@ void Node::run() {
   const std::vector<std::function<void()>> upkeep = {
       [&] { slices_.close_idle(); }, [&] { context_.restorer.close_idle(); }, [&] { uploads_.sweep(); },
       [&] { check_kept_hashes(); },  [&] { context_.accounts.save_all(); },   [&] { give_back_memory(); },
-      [&] { compactor.step(); }};
+      [&] { compactor.step(); },     [&] { context_.lists.sweep(); }};
   repeat(1s, [&] { std::ranges::for_each(upkeep, try_upkeep); });
 }
 
@@ -140,6 +138,7 @@ void Node::end_job(uint64_t job, bool committed) {
   context_.plans.forget(job);
   context_.removals.forget(job);
   context_.unclosed_sessions.forget(job);
+  context_.lists.forget(job);
   context_.input_files.forget(job);
   slices_.close_job(job);
   job_ended_ms_ = steady_ms();
@@ -155,6 +154,7 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   context_.kept_hashes.forget_all_but(open_jobs);
   context_.removals.forget_all_but(open_jobs);
   context_.unclosed_sessions.forget_all_but(open_jobs);
+  context_.lists.forget_all_but(open_jobs);
   context_.input_files.forget_all_but(open_jobs);
   *inventory.mutable_heartbeat() = membership_.report_to(leader);
   return inventory;
@@ -202,10 +202,14 @@ void Node::answer_on(Workers& workers, const Call& call, Work work, bool is_repa
                target < cluster->nodes.size() ? cluster->nodes[target].machine : "");
 }
 
-void Node::receive(Call call) {
+void Node::receive(const Call& call) {
   membership_.hear(call->from);
+  const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
+  gate_.admit(*request, call, [=, this] { serve(call, request); });
+}
+
+void Node::serve(Call call, const std::shared_ptr<pb::Request>& request) {
   try {
-    const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
     if (request->epoch() != 0) check_epoch(request->epoch(), call->from.node);
     call = orders_.admit(*request, call);
     if (!call) return;
@@ -220,8 +224,8 @@ void Node::receive(Call call) {
     call->from.node == kNoNode&& is_read(*request)
         ? context_.reply_room.serve(call, is_transfer(*request), route)
         : route(call);
-  } catch (const Error& error) {
-    call->refuse(error);
+  } catch (const std::exception& error) {
+    call->refuse({fault_of(error), error.what()});
   }
 }
 
@@ -275,6 +279,11 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
     case pb::Request::kReadFile:
       answer_on(files_, call, [=, this] { return read_chunk(context_, request->read_file()); });
       return true;
+    case pb::Request::kReadList:
+      answer_on(files_, call, [=, this] {
+        return JobLists(context_, job, request->read_list().local()).serve(request->read_list());
+      });
+      return true;
     case pb::Request::kGetPlan:
       answer_on(planning_, call,
                 [=, this] { return context_.plan(job, request->get_plan().epoch())->stored; });
@@ -282,9 +291,12 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
     case pb::Request::kTakeSample:
       answer_on(sampling_, call, [=, this] { return take_sample(context_, job, request->take_sample()); });
       return true;
-    case pb::Request::kExchangeConfig:
-      answer_on(syncing_, call, [=, this] { return config_sync_.exchange(request->exchange_config()); });
+    case pb::Request::kExchangeConfig: {
+      const auto exchange = [=, this] { return config_sync_.exchange(request->exchange_config()); };
+      ConfigSync::needs_disk(request->exchange_config()) ? answer_on(configuring_, call, exchange)
+                                                         : answer(call, exchange);
       return true;
+    }
     case pb::Request::kHandOver:
       answer(call, [&] { membership_.note_hand_over(call->from.node, request->hand_over()); });
       return true;
