@@ -9,10 +9,10 @@
 
 namespace prefixsort {
 
-// How much a block holds. Readers need not know it.
+// About how many KB of text a block holds, without what LCPs cover. Readers need not know it.
 enum class BlockScale : uint8_t {
-  kSmall = 1,   // for files: a few KB, in which a key is found in some microseconds
-  kLarge = 16,  // for streams, which are only read in order
+  kSmall = 4,   // for files: a few KB, in which a key is found in some microseconds
+  kLarge = 64,  // for streams, which are only read in order
 };
 
 // No block is longer than this, stored or unpacked.

@@ -1,51 +1,143 @@
 // A stored block. Numbers are varints, and `sized` is a length and that many bytes.
 //
 //   block    low half of the body's checksum:4 | sized body
-//   body     entries | text and numbers, packed (codec.cpp)
-//   text     for each entry, what follows its LCP, and an LF
-//   numbers  for each entry, 2 x LCP + (count is not 1), and then the count if it is not 1
+//   body     sized tails (tail_column.cpp), only if the model packs tails | packed columns
+//
+//   by the model      bytes of numbers | numbers (automaton.cpp) | bytes of text | text (text/pack.cpp)
+//   or in general     0 | sized numbers (codec.cpp) | text (codec.cpp)
+//
+// The columns have, for each entry:
+//
+//   text     what follows the LCP in the head, and an LF. A key without a tail is all head
+//   numbers  2 x zigzag(the head's LCP less the one before) + is odd | if odd: [1] count
+//
+// An entry is odd if its count is not 1, or if it has no tail though the model packs tails, which the 1
+// marks. See journal/small-blocks.md for why.
 
 #include "format/block_builder.h"
 
-#include <utility>
-
+#include "base/cpu.h"
 #include "format/fixed_record.h"
 #include "format/key_model_codes.h"
+#include "text/window.h"
 
 namespace prefixsort {
+namespace {
 
-BlockBuilder::BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale size, Codec general)
-    : model_(std::move(model)),
-      most_bytes_(static_cast<size_t>(size) * (model_->empty() ? 16 << 10 : 4 << 10)),
-      general_(general) {}
+// A general codec sets up and stores tables for each block, so it needs larger ones. They are as quick to
+// read.
+constexpr size_t kLeastGeneralWeight = 24 << 10;
 
-void BlockBuilder::add(const Entry& entry) {
-  invariant(!ends_before(entry), "a full block takes no more entries");
-  least_lcp_ = std::min(least_lcp_, entry.lcp);
-  const std::string_view suffix = entry.key.substr(entry.lcp);
-  copy_text(suffix, text_.extend(suffix.size()));
-  text_.add_byte('\n');
-  numbers_.add_varint((2 * entry.lcp) + (entry.count == 1 ? 0 : 1));
-  if (entry.count != 1) numbers_.add_varint(entry.count);
-  ++entries_;
+[[gnu::always_inline]] inline size_t count_lines(Padded text) {
+  size_t lines = 0;
+  size_t at = 0;
+  const auto line_ends = [&]() __attribute__((always_inline)) {
+    return text::Window<uint64_t>(text.data() + at).equal('\n');
+  };
+  for (; at + 64 <= text.size(); at += 64) lines += std::popcount(line_ends());
+  return lines + std::popcount(text::low_bits(line_ends(), text.size() - at));
+}
+
+}  // namespace
+
+BlockBuilder::BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale scale, Codec general)
+    : model_(std::move(model)), scale_(scale), general_(general) {
+  const KeyModel::Codes& codes = model_->codes();
+  if (codes.tails) tails_.emplace(*codes.tails);
+  if (codes.words) {
+    general_share_ = 1.5 * static_cast<double>(codes.words->usual_thousandths()) / 1000;
+  } else {
+    general_blocks_left_ = SIZE_MAX;
+  }
+  start_block();
+}
+
+void BlockBuilder::start_block() {
+  columns_.text.clear();
+  columns_.numbers.clear();
+  columns_.last_lcp = entries_ = weight_ = 0;
+  least_lcp_ = UINT32_MAX;
+  full_weight_ =
+      std::max(static_cast<size_t>(scale_) << 10, general_blocks_left_ > 0 ? kLeastGeneralWeight : 0);
+}
+
+void BlockBuilder::add_with_tail(const Entry& entry, Padded packed_tail) {
+  key_.clear();
+  copy_text(entry.key, key_.extend(entry.key.size()));
+  const Padded key(key_.view());
+  const std::optional<size_t> head_bytes = TailCode::split(key);
+  const Padded head(key.substr(0, head_bytes.value_or(key.size())));
+  const size_t lcp = std::min<size_t>(entry.lcp, head.size());
+  columns_.add(lcp, head.from(lcp), entry.count, !head_bytes);
+  if (head_bytes && packed_tail.empty()) {
+    packed_tail_.clear();
+    model_->codes().tails->pack(key, head.size(), packed_tail_);
+    packed_tail = Padded(packed_tail_.view());
+  }
+  if (head_bytes) tails_->add(packed_tail);
+  weigh(tails_->size());
 }
 
 void BlockBuilder::finish(std::string& out, uint64_t seed) {
   invariant(!empty(), "a block has an entry");
-  if (std::cmp_not_equal(std::ranges::count(text_.view(), '\n'), entries_))
+  if (run_fastest<count_lines>(Padded(columns_.text.view())) != entries_)
     fail(Fault::kCorrupt, "a key holds a line end");
   body_.clear();
-  append_varint(body_, entries_);
-  copy_text(numbers_.view(), text_.extend(numbers_.size()));
-  const auto& words = model_->codes().words;
-  pack(text_.view(), words ? Codec::kSmall : general_, body_, words ? &*words : nullptr);
+  if (tails_) {
+    spare_.clear();
+    tails_->finish(spare_);
+    append_varint(body_, spare_.size());
+    body_ += spare_;
+  }
+  pack_columns();
   out += bytes_of(static_cast<uint32_t>(checksum(body_, seed)));
   append_varint(out, body_.size());
   out += body_;
-  text_.clear();
-  numbers_.clear();
-  entries_ = 0;
-  least_lcp_ = UINT32_MAX;
+  start_block();
+}
+
+// The general codec is tried whenever the model does worse than it did last time. That figure sinks a little
+// with each block, so the closer the two are, the more often they are compared.
+void BlockBuilder::pack_columns() {
+  constexpr size_t kBlocksBetweenTries = 4;
+  if (general_blocks_left_ > 0) {
+    --general_blocks_left_;
+    return pack_generally(body_);
+  }
+  const size_t start = body_.size();
+  const auto raw_bytes = static_cast<double>(columns_.text.size() + columns_.numbers.size());
+  const size_t model_bytes = pack_by_model(body_) ? body_.size() - start : SIZE_MAX;
+  general_share_ *= 0.997;
+  if (static_cast<double>(model_bytes) <= general_share_ * raw_bytes) return;
+  spare_.clear();
+  pack_generally(spare_);
+  general_share_ = static_cast<double>(spare_.size()) / raw_bytes;
+  if (model_bytes <= spare_.size()) return;
+  body_.replace(start, std::string::npos, spare_);
+  general_blocks_left_ = kBlocksBetweenTries;
+}
+
+bool BlockBuilder::pack_by_model(std::string& out) {
+  const KeyModel::Codes& codes = model_->codes();
+  const std::string_view numbers = columns_.numbers.view();
+  append_varint(out, numbers.size());
+  codes.numbers.put(std::span(reinterpret_cast<const uint8_t*>(numbers.data()), numbers.size()),
+                    number_space_, out);
+  append_varint(out, columns_.text.size());
+  const size_t start = out.size();
+  out.resize(start + columns_.text.size());
+  out.resize(start +
+             text::pack_text(codes.word_model(), columns_.text.view(), std::span(out).subspan(start)));
+  return out.size() > start;
+}
+
+void BlockBuilder::pack_generally(std::string& out) const {
+  constexpr size_t kWorthPackingBytes = 256;
+  out += '\0';
+  pack_sized(columns_.numbers.view(), columns_.numbers.size() < kWorthPackingBytes ? Codec::kNone : general_,
+             out);
+  const bool has_fields = holds_cdx_lines_ && (general_ == Codec::kLight || general_ == Codec::kQuick);
+  pack(columns_.text.view(), has_fields ? Codec::kFields : general_, out);
 }
 
 }  // namespace prefixsort

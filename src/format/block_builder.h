@@ -1,50 +1,108 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "base/byte_buffer.h"
 #include "format/block.h"
+#include "format/cdx_fold.h"
 #include "format/codec.h"
 #include "format/key_model.h"
+#include "tails/tail_column.h"
+#include "text/automaton.h"
 
 namespace prefixsort {
 
-// Packs sorted entries into one block after another. The format is drawn in block_builder.cpp.
+// A block's entries before they are packed, without their tails. See block_builder.cpp.
+struct BlockColumns {
+  // `is_plain` marks a key without a tail, where the model packs tails.
+  [[gnu::always_inline]] void add(uint32_t lcp, auto suffix, uint64_t count, bool is_plain) {
+    const int64_t step = int64_t{lcp} - std::exchange(last_lcp, lcp);
+    const bool is_odd = count != 1 || is_plain;
+    numbers.add_varint((2 * ((2 * step) ^ (step >> 63))) + (is_odd ? 1 : 0));
+    if (is_plain) numbers.add_byte(1);
+    if (is_odd) numbers.add_varint(count);
+    char* const out = text.extend(suffix.size() + 1);
+    copy_text(suffix, out);
+    out[suffix.size()] = '\n';
+  }
+
+  ByteBuffer text;
+  ByteBuffer numbers;
+  uint32_t last_lcp = 0;
+};
+
+// Packs sorted entries into one block after another.
 class BlockBuilder {
  public:
   // `general` packs the blocks that the model does not.
-  explicit BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale size = BlockScale::kSmall,
+  explicit BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale scale = BlockScale::kSmall,
                         Codec general = Codec::kLight);
 
-  // The key has no LF, and the count is any number.
-  // Even a block's first key is stored without its first `entry.lcp` bytes, which the reader takes from a
-  // *base*: any text that starts with them, such as the key before, a separator or a range's lower bound.
-  // With an LCP of 0 there, the block needs no base.
-  void add(const Entry& entry);
-
-  size_t entries() const { return entries_; }
-  bool empty() const { return entries() == 0; }
   // Whether the block must be finished before this entry is added. It waits for an entry that shares little
   // with the one before, as that makes a short separator.
   bool ends_before(const Entry& next) const {
+    if (weight_ < full_weight_) [[likely]]
+      return false;
     const size_t separator_bytes = std::min<size_t>(next.lcp - std::min(next.lcp, least_lcp_), 4 << 10);
-    return text_.size() + numbers_.size() >= most_bytes_ + (32 * separator_bytes);
+    return weight_ >= full_weight_ + (16 * separator_bytes);
   }
+
+  // The key has no LF, and the count is any number. `Text` may be Padded, which is quicker.
+  // Even a block's first key is stored without its first `entry.lcp` bytes, which the reader takes from a
+  // *base*: any text that starts with them, such as the key before, a separator or a range's lower bound.
+  // With an LCP of 0 there, the block needs no base.
+  // `packed_tail` is from a BlockIterator with the same model. With it, the key may be just the head.
+  template <typename Text = std::string_view>
+  [[gnu::always_inline]] void add(const Entry& entry, Padded packed_tail = {}) {
+    invariant(!ends_before(entry), "a full block takes no more entries");
+    least_lcp_ = std::min(least_lcp_, entry.lcp);
+    ++entries_;
+    if (tails_) return add_with_tail(entry, packed_tail);
+    if (entries_ == 1) holds_cdx_lines_ = is_cdx_line(entry.key);
+    columns_.add(entry.lcp, Text(entry.key.substr(entry.lcp)), entry.count, false);
+    weigh(0);
+  }
+
+  size_t entries() const { return entries_; }
+  bool empty() const { return entries() == 0; }
 
   // Appends the stored block, which must not be empty, and starts the next. `seed` goes into the checksum,
   // so that a block can be tied to its place.
   void finish(std::string& out, uint64_t seed = 0);
 
  private:
+  // A number takes about as long to read as four bytes of text.
+  void weigh(size_t tail_bytes) {
+    weight_ = columns_.text.size() + (4 * columns_.numbers.size()) + tail_bytes;
+  }
+  void add_with_tail(const Entry& entry, Padded packed_tail);
+  void start_block();
+  void pack_columns();
+  bool pack_by_model(std::string& out);
+  void pack_generally(std::string& out) const;
+
   std::shared_ptr<const KeyModel> model_;
-  size_t most_bytes_;
+  BlockScale scale_;
   Codec general_;
+  size_t general_blocks_left_ = 0;  // before the model gets another try
+  double general_share_ = 0;        // of their size, that the general codec is thought to pack columns to
+
+  BlockColumns columns_;
+  std::optional<TailColumnWriter> tails_;
   size_t entries_ = 0;
-  uint32_t least_lcp_ = UINT32_MAX;
-  ByteBuffer text_;
-  ByteBuffer numbers_;
+  uint32_t least_lcp_ = 0;
+  bool holds_cdx_lines_ = false;  // whole, in its text
+  size_t weight_ = 0;
+  size_t full_weight_ = 0;
+
+  ByteBuffer key_;
+  ByteBuffer packed_tail_;
+  std::string spare_;
   std::string body_;
+  text::Automaton::Workspace number_space_;
 };
 
 }  // namespace prefixsort

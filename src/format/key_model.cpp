@@ -1,30 +1,73 @@
+// A stored model. `sized` is a varint length and that many bytes, and either of those parts may be empty.
+//
+//   version:1 | sized tail code (tails/model.cpp) | sized word model (text_model.cpp) |
+//   with a word model, the automaton for numbers (automaton.cpp), packed (codec.cpp)
+
 #include "format/key_model.h"
 
 #include <deque>
 #include <map>
 #include <mutex>
 
+#include "format/block_builder.h"
 #include "format/key_model_codes.h"
-#include "format/text_model_tables.h"
 
 namespace prefixsort {
+namespace {
 
-void KeySample::add(const Entry& entry) {
-  keys_ += entry.key;
-  numbers_.emplace_back(entry.key.size(), entry.lcp, entry.count);
+constexpr char kVersion = 1;
+constexpr size_t kMostAutomatonBytes = 256 << 10;
+
+std::string train_numbers(std::string_view numbers, size_t max_bytes) {
+  constexpr size_t kStretchBytes = 256;
+  std::vector<uint32_t> symbols;
+  for (size_t at = 0; at < numbers.size(); at += kStretchBytes * (1 + (numbers.size() >> 16)))
+    for (const uint8_t byte : numbers.substr(at, kStretchBytes)) symbols.push_back(byte);
+  std::string plain;
+  text::train_automaton(symbols, 2 + (static_cast<float>(symbols.size()) / static_cast<float>(max_bytes)), 4,
+                        plain);
+  std::string packed;
+  pack(plain, Codec::kBalanced, packed);
+  return packed;
 }
 
-std::vector<Entry> KeySample::entries() const {
-  std::vector<Entry> all;
-  ByteReader keys(keys_);
-  for (const auto& [key_bytes, lcp, count] : numbers_) all.emplace_back(keys.bytes(key_bytes), lcp, count);
-  return all;
+}  // namespace
+
+void KeySample::add(const Entry& entry) {
+  char* const key = keys_.extend(entry.key.size());
+  copy_text(entry.key, key);
+  const size_t dropped_bytes = TailCode::split(Padded({key, entry.key.size()})) ? 0 : entry.lcp;
+  keys_.end_at(std::ranges::copy(entry.key.substr(dropped_bytes), key).out);
+  numbers_.emplace_back(dropped_bytes, entry.key.size() - dropped_bytes, entry.lcp, entry.count);
 }
 
 std::string KeyModel::train(const KeySample& sample, size_t max_bytes) {
-  std::string text;
-  for (const Entry& entry : sample.entries()) text.append(entry.key.substr(entry.lcp)) += '\n';
-  return TextModel::train(text, max_bytes);
+  constexpr size_t kHeaderBytes = 8;
+  constexpr size_t kLeastBytes = 512;
+  if (std::min(max_bytes, sample.bytes()) < kLeastBytes) return {};
+  std::vector<std::string_view> keys;
+  for (ByteReader all(sample.keys_.view()); const auto& numbers : sample.numbers_)
+    keys.push_back(all.bytes(numbers.kept_bytes));
+  const std::string tails = TailCode::train(keys, max_bytes / 2);
+
+  BlockColumns columns;
+  for (size_t at = 0; const auto& [dropped_bytes, kept_bytes, whole_lcp, count] : sample.numbers_) {
+    const Padded key(keys[at++]);
+    const auto head_bytes = tails.empty() || dropped_bytes > 0 ? std::nullopt : TailCode::split(key);
+    const size_t lcp = std::min<size_t>(whole_lcp, head_bytes.value_or(whole_lcp));
+    columns.add(lcp, key.substr(0, head_bytes.value_or(kept_bytes)).substr(lcp - dropped_bytes), count,
+                !tails.empty() && !head_bytes);
+  }
+  const std::string numbers = train_numbers(columns.numbers.view(), max_bytes);
+  const std::string words = TextModel::train(
+      columns.text.view(), max_bytes - std::min(max_bytes, kHeaderBytes + tails.size() + numbers.size()));
+  if (tails.empty() && words.empty()) return {};
+  std::string stored(1, kVersion);
+  for (const std::string& part : {tails, words}) {
+    append_varint(stored, part.size());
+    stored += part;
+  }
+  return words.empty() ? stored : stored + numbers;
 }
 
 std::shared_ptr<const KeyModel> KeyModel::cached(uint64_t id, const std::function<std::string()>& read) {
@@ -53,13 +96,26 @@ const std::shared_ptr<const KeyModel>& KeyModel::none() {
 
 KeyModel::KeyModel(std::string_view stored)
     : stored_(stored), id_(stored.empty() ? 0 : checksum(stored)), codes_(std::make_unique<Codes>()) {
-  if (!stored.empty()) codes_->words.emplace(stored);
+  if (stored.empty()) return;
+  ByteReader parts(stored);
+  if (const uint64_t version = parts.varint(); version != kVersion)
+    fail(Fault::kCorrupt, "a model of keys has version {}, which a later release wrote", version);
+  if (const std::string_view tails = parts.sized(); !tails.empty()) codes_->tails.emplace(tails);
+  const std::string_view words = parts.sized();
+  if (words.empty()) return;
+  codes_->words.emplace(words);
+  std::string plain;
+  unpack(parts.rest(), kMostAutomatonBytes, plain);
+  ByteReader numbers(plain);
+  codes_->numbers = text::Automaton(numbers);
 }
 
 KeyModel::~KeyModel() = default;
 
 size_t KeyModel::memory_bytes() const {
-  return 2 * stored_.size() + (codes_->words ? codes_->words->tables().model.memory_bytes() : 0);
+  return sizeof(Codes) + (2 * stored_.size()) + codes_->numbers.memory_bytes() +
+         (codes_->words ? codes_->word_model().memory_bytes() : 0) +
+         (codes_->tails ? codes_->tails->memory_bytes() : 0);
 }
 
 }  // namespace prefixsort

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_buffer.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
@@ -13,16 +14,18 @@ namespace prefixsort {
 class KeySample {
  public:
   void add(const Entry& entry);
-  size_t bytes() const { return keys_.size(); }
-  std::vector<Entry> entries() const;
+  size_t bytes() const { return keys_.size(); }  // that it keeps; 32 to 64 for each byte of the model will do
 
  private:
+  friend class KeyModel;
+
   struct Numbers {
-    uint32_t key_bytes;
+    uint32_t dropped_bytes;  // from the key's start. Only keys with tails are kept whole
+    uint32_t kept_bytes;
     uint32_t lcp;
     uint64_t count;
   };
-  std::string keys_;
+  ByteBuffer keys_;
   std::vector<Numbers> numbers_;
 };
 

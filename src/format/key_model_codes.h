@@ -3,12 +3,17 @@
 #include <optional>
 
 #include "format/key_model.h"
-#include "format/text_model.h"
+#include "format/text_model_tables.h"
+#include "tails/tail_code.h"
 
 namespace prefixsort {
 
 struct KeyModel::Codes {
-  std::optional<TextModel> words;
+  const text::Model& word_model() const { return words->tables().model; }
+
+  std::optional<TailCode> tails;
+  std::optional<TextModel> words;  // for heads
+  text::Automaton numbers;         // for LCPs and counts, if there are words
 };
 
 }  // namespace prefixsort
