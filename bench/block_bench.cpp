@@ -30,7 +30,7 @@ void append(std::vector<Entry>& entries, std::string_view key, uint64_t count) {
 }
 
 Model train(const std::vector<Entry>& entries, size_t model_bytes) {
-  constexpr size_t kStretchEntries = 64;
+  constexpr size_t kStretchEntries = 256;
   size_t suffix_bytes = 0;
   for (const Entry& entry : entries) suffix_bytes += entry.key.size() - entry.lcp;
   const size_t stride = 1 + (suffix_bytes / (1 + (64 * model_bytes)));
@@ -76,7 +76,7 @@ void scan(const Model& model, std::string_view stored, auto visit) {
 
 double best_seconds(auto work) {
   double best = 1e9;
-  for (int turn = 0; turn < 5; ++turn) {
+  for (const double end = cpu_seconds() + 1; cpu_seconds() < end;) {
     const double start = cpu_seconds();
     work();
     best = std::min(best, cpu_seconds() - start);

@@ -10,7 +10,8 @@
 
 namespace prefixsort {
 
-// What a model learns from: stretches of neighbouring entries, with the LCPs that they will have in blocks.
+// What a model learns from: stretches of a few hundred neighbouring entries, with the LCPs that they will
+// have in blocks.
 class KeySample {
  public:
   void add(const Entry& entry);

@@ -68,7 +68,7 @@ std::string store_if_useful(std::string_view chain, std::string_view plain, std:
 
 }  // namespace
 
-std::string TextModel::train(std::string_view sample, size_t max_bytes, bool with_chain) {
+std::string TextModel::train(std::string_view sample, size_t max_bytes, bool with_chain, size_t block_bytes) {
   max_bytes = std::min(max_bytes, kMostModelBytes / 2);
   // More text would hardly improve a model of that size.
   const size_t sample_bytes = std::min({sample.size(), kMostSampleBytes, max_bytes * 128});
@@ -80,7 +80,7 @@ std::string TextModel::train(std::string_view sample, size_t max_bytes, bool wit
   for (size_t plain_bytes = (max_bytes - (chain.empty() ? 0 : kChainBytes)) * 3 / 2;
        plain_bytes >= kLeastModelBytes;) {
     std::string stored =
-        store_if_useful(chain, text::train_model(divided.learnt, plain_bytes), divided.unseen);
+        store_if_useful(chain, text::train_model(divided.learnt, plain_bytes, block_bytes), divided.unseen);
     if (stored.size() <= max_bytes) return stored;
     plain_bytes = plain_bytes * max_bytes / stored.size() * 9 / 10;
   }

@@ -18,10 +18,11 @@ enum class Fallback {
 // blocks pack well. Immutable and thread-safe.
 class TextModel {
  public:
-  // `sample` is LF-ended pieces of keys, as they will be packed. Returns the stored form, of at most
-  // `max_bytes`, or nothing if a model would not help on such text.
+  // `sample` is LF-ended pieces of keys, as they will be packed, about `block_bytes` at a time.
+  // Returns the stored form, of at most `max_bytes`, or nothing if a model would not help on such text.
   // `with_chain` adds a chain code for Codec::kBalanced, if there is room and it beats zstd.
-  static std::string train(std::string_view sample, size_t max_bytes, bool with_chain = false);
+  static std::string train(std::string_view sample, size_t max_bytes, bool with_chain = false,
+                           size_t block_bytes = 32 << 10);
 
   // Loads the stored form. Throws kCorrupt.
   explicit TextModel(std::string_view stored);

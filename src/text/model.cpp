@@ -12,8 +12,9 @@ namespace prefixsort::text {
 namespace {
 
 // The trees learn from less text than the lexicon needs.
-std::vector<TextSegment> cut_some(std::string_view sample, const Lexicon& lexicon, size_t most_bytes) {
-  const size_t block_bytes = std::clamp<size_t>(most_bytes / 32, 4 << 10, 32 << 10);
+std::vector<TextSegment> cut_some(std::string_view sample, const Lexicon& lexicon, size_t most_bytes,
+                                  size_t piece_bytes) {
+  const size_t block_bytes = std::min(most_bytes / 32, piece_bytes);
   std::vector<TextSegment> segments;
   for (size_t at = 0, taken = 0; at < sample.size(); at = std::max(taken, taken * sample.size() / most_bytes))
     taken += segments.emplace_back().cut(sample.substr(at, block_bytes), lexicon);
@@ -23,12 +24,13 @@ std::vector<TextSegment> cut_some(std::string_view sample, const Lexicon& lexico
 class Trainer {
  public:
   // `whole_bytes` is the sample's size before its phrases were replaced.
-  Trainer(std::string_view sample, size_t whole_bytes, size_t most_bytes)
+  Trainer(std::string_view sample, size_t whole_bytes, size_t most_bytes, size_t piece_bytes)
       : most_bytes_(most_bytes),
         kept_share_(static_cast<double>(sample.size()) /
                     static_cast<double>(std::max<size_t>(whole_bytes, 1))),
         lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
-        segments_(cut_some(sample, lexicon_, std::clamp<size_t>(24 * most_bytes, 256 << 10, 1 << 20))) {
+        segments_(cut_some(sample, lexicon_, std::clamp<size_t>(24 * most_bytes, 256 << 10, 1 << 20),
+                           piece_bytes)) {
     for (const TextSegment& segment : segments_) fields_ += segment.fields().size();
     price_bits_ = static_cast<float>(fields_) / static_cast<float>(most_bytes);
   }
@@ -148,7 +150,7 @@ size_t Model::memory_bytes() const {
   return bytes;
 }
 
-std::string train_model(std::string_view sample, size_t most_bytes) {
+std::string train_model(std::string_view sample, size_t most_bytes, size_t piece_bytes) {
   const Phrases phrases = train_phrases(sample, most_bytes / 2);
   std::string stored;
   phrases.store(stored);
@@ -156,7 +158,8 @@ std::string train_model(std::string_view sample, size_t most_bytes) {
   std::string shortened;
   if (!phrases.empty()) sample = shortened = phrases.shorten_in_pieces(sample);
   return stored + std::make_unique<Trainer>(sample, whole_bytes,
-                                            std::max(most_bytes, 2 * stored.size()) - stored.size())
+                                            std::max(most_bytes, 2 * stored.size()) - stored.size(),
+                                            piece_bytes)
                       ->train();
 }
 

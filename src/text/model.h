@@ -28,8 +28,8 @@ struct Model {
   std::array<ContextTree, kStreams> trees;
 };
 
-// Returns the stored form of a model of about `most_bytes` or less.
-std::string train_model(std::string_view sample, size_t most_bytes);
+// Returns the stored form of a model of about `most_bytes` or less, for texts of about `piece_bytes`.
+std::string train_model(std::string_view sample, size_t most_bytes, size_t piece_bytes);
 
 // Returns the packed length, or 0 if it does not fit.
 size_t pack_text(const Model& model, std::string_view raw, std::span<char> room);
