@@ -97,9 +97,10 @@ void BlockBuilder::finish(std::string& out, uint64_t seed) {
 }
 
 // The general codec is tried whenever the model does worse than it did last time. That figure sinks a little
-// with each block, so the closer the two are, the more often they are compared.
+// with each block, so the closer the two are, the more often they are compared. A model that keeps losing is
+// rested.
 void BlockBuilder::pack_columns() {
-  constexpr size_t kBlocksBetweenTries = 4;
+  constexpr size_t kMostBlocksBetweenTries = 8;
   if (general_blocks_left_ > 0) {
     --general_blocks_left_;
     return pack_generally(body_);
@@ -107,6 +108,7 @@ void BlockBuilder::pack_columns() {
   const size_t start = body_.size();
   const auto raw_bytes = static_cast<double>(columns_.text.size() + columns_.numbers.size());
   const size_t model_bytes = pack_by_model(body_) ? body_.size() - start : SIZE_MAX;
+  const size_t losses = std::exchange(losses_, 0);
   general_share_ *= 0.997;
   if (static_cast<double>(model_bytes) <= general_share_ * raw_bytes) return;
   spare_.clear();
@@ -114,7 +116,8 @@ void BlockBuilder::pack_columns() {
   general_share_ = static_cast<double>(spare_.size()) / raw_bytes;
   if (model_bytes <= spare_.size()) return;
   body_.replace(start, std::string::npos, spare_);
-  general_blocks_left_ = kBlocksBetweenTries;
+  losses_ = losses + 1;
+  general_blocks_left_ = std::min(losses_ / 4, kMostBlocksBetweenTries);
 }
 
 bool BlockBuilder::pack_by_model(std::string& out) {

@@ -87,6 +87,7 @@ class BlockBuilder {
   std::shared_ptr<const KeyModel> model_;
   BlockScale scale_;
   Codec general_;
+  size_t losses_ = 0;               // of the model to the general codec, in a row
   size_t general_blocks_left_ = 0;  // before the model gets another try
   double general_share_ = 0;        // of their size, that the general codec is thought to pack columns to
 

@@ -13,7 +13,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kVersion = 5;
 constexpr size_t kLeastSampleBytes = 4 << 10;
 constexpr size_t kMostSampleBytes = 8 << 20;
 constexpr size_t kLeastModelBytes = 512;
@@ -55,10 +54,10 @@ std::string store_if_useful(std::string_view chain, std::string_view plain, std:
   pack(unseen, Codec::kSmall, packed);
   packed.resize(packed.size() - packed.size() / 50);
   ByteReader reader(plain);
-  const size_t packed_bytes = text::pack_text(text::Model(reader, false), unseen, packed);
+  const size_t packed_bytes = text::pack_text(text::Model(reader, text::kModelVersion), unseen, packed);
   std::string stored;
   if (packed_bytes == 0) return stored;
-  append_varint(stored, kVersion);
+  append_varint(stored, text::kModelVersion);
   append_varint(stored, packed_bytes * 1000 / unseen.size());
   std::string both;
   append_varint(both, chain.size());
@@ -90,14 +89,14 @@ std::string TextModel::train(std::string_view sample, size_t max_bytes, bool wit
 TextModel::TextModel(std::string_view stored) : stored_(stored) {
   ByteReader header(stored);
   const uint64_t version = header.varint();
-  if (version != kVersion && version != 4)
+  if (version < text::kOldestModelVersion || version > text::kModelVersion)
     fail(Fault::kCorrupt, "a text model has version {}, not {}: run one release on all nodes", version,
-         kVersion);
+         text::kModelVersion);
   const uint64_t usual_thousandths = header.varint();
   std::string plain;
   unpack(header.rest(), kMostModelBytes, plain);
   ByteReader reader(plain);
-  tables_ = std::make_unique<Tables>(usual_thousandths, reader, version == 4);
+  tables_ = std::make_unique<Tables>(usual_thousandths, reader, version);
 }
 
 TextModel::~TextModel() = default;

@@ -9,8 +9,8 @@
 namespace prefixsort {
 
 struct TextModel::Tables {
-  Tables(uint64_t thousandths, ByteReader& stored, bool is_version4)
-      : usual_thousandths(thousandths), chain(load_chain(stored)), model(stored, is_version4) {}
+  Tables(uint64_t thousandths, ByteReader& stored, uint64_t version)
+      : usual_thousandths(thousandths), chain(load_chain(stored)), model(stored, version) {}
 
   // Text like the sample packs to this many thousandths.
   uint64_t usual_thousandths;

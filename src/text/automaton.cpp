@@ -30,7 +30,6 @@ namespace prefixsort::text {
 namespace {
 
 constexpr unsigned kLetterShift = 22;
-constexpr size_t kLeastSymbolsInLanes = 512;
 constexpr size_t kWideLanes = 4;
 
 template <typename Symbol>
@@ -96,7 +95,8 @@ struct BackwardWriter {
 
 }  // namespace
 
-Automaton::Automaton(ByteReader& stored) : symbols_(1), escaped_(1U << kMostEscapeBits) {
+Automaton::Automaton(ByteReader& stored, size_t least_symbols_in_lanes)
+    : least_symbols_in_lanes_(least_symbols_in_lanes), symbols_(1), escaped_(1U << kMostEscapeBits) {
   const size_t letters = number_below(kMostLetters + 1, stored);
   while (symbols_.size() < letters) add_letter(number_below(1U << kSymbolBits, stored));
   const std::string_view lengths = stored.bytes(symbols_.size());
@@ -280,7 +280,7 @@ template <typename Symbol, size_t kLanes>
 template <typename Symbol>
 void Automaton::put(std::span<const Symbol> symbols, Workspace& space, std::string& out) const {
   if (symbols.empty()) return;
-  if (symbols.size() < kLeastSymbolsInLanes) return put_lanes<Symbol, 1>(*this, symbols, space, out);
+  if (symbols.size() < least_symbols_in_lanes_) return put_lanes<Symbol, 1>(*this, symbols, space, out);
   prefetch_table(expected_, symbols.size());
   prefetch_table(values_, symbols.size());
   run_fastest<put_lanes<Symbol, kWideLanes>>(*this, symbols, space, out);
@@ -289,7 +289,7 @@ void Automaton::put(std::span<const Symbol> symbols, Workspace& space, std::stri
 template <typename Symbol>
 void Automaton::take(ByteReader& packed, std::span<Symbol> symbols) const {
   if (symbols.empty()) return;
-  if (symbols.size() < kLeastSymbolsInLanes) return take_lanes<Symbol, 1>(*this, packed, symbols);
+  if (symbols.size() < least_symbols_in_lanes_) return take_lanes<Symbol, 1>(*this, packed, symbols);
   prefetch_table(steps_, symbols.size());
   run_fastest<take_lanes<Symbol, kWideLanes>>(*this, packed, symbols);
 }

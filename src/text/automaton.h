@@ -32,8 +32,9 @@ class Automaton {
   };
 
   Automaton() = default;
-  // Reads what `train_automaton` wrote. Throws kCorrupt.
-  explicit Automaton(ByteReader& stored);
+  // Reads what `train_automaton` wrote. Throws kCorrupt. Writer and reader must agree on how many symbols
+  // are worth cutting into lanes, which cost 4 bytes.
+  explicit Automaton(ByteReader& stored, size_t least_symbols_in_lanes = 256);
 
   // Appends the symbols, of kSymbolBits at most, in a form that tells its own end.
   template <typename Symbol>
@@ -69,6 +70,7 @@ class Automaton {
   template <typename Symbol, size_t kLanes>
   static void take_lanes(const Automaton& self, ByteReader& packed, std::span<Symbol> symbols);
 
+  size_t least_symbols_in_lanes_ = 0;
   std::vector<Letter> letters_;
   // For writing.
   std::array<uint32_t, 1U << (kSymbolBits - 8)> rows_{};

@@ -131,13 +131,13 @@ class Trainer {
 
 }  // namespace
 
-Model::Model(ByteReader& stored, bool is_version4)
-    : phrases(Phrases::load(stored, !is_version4)), lexicon(stored, !is_version4) {
-  if (is_version4) {
+Model::Model(ByteReader& stored, uint64_t version)
+    : phrases(Phrases::load(stored, version > 4)), lexicon(stored, version > 4) {
+  if (version == 4) {
     version4.emplace(stored, lexicon);
   } else {
-    field_coder = Automaton(stored);
-    spelling_coder = Automaton(stored);
+    for (Automaton* coder : {&field_coder, &spelling_coder})
+      *coder = version == 5 ? Automaton(stored, 512) : Automaton(stored);
   }
   for (ContextTree& tree : trees) tree = ContextTree(stored, [](uint32_t /*symbol*/) { return 0; });
 }

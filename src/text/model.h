@@ -15,9 +15,13 @@
 
 namespace prefixsort::text {
 
+// Version 5 has lanes only for twice as many symbols, and version 4 has other coders.
+constexpr uint64_t kModelVersion = 6;
+constexpr uint64_t kOldestModelVersion = 4;
+
 struct Model {
-  // Reads what `train_model` wrote. Throws kCorrupt.
-  Model(ByteReader& stored, bool is_version4);
+  // Reads what `train_model` wrote in that version. Throws kCorrupt.
+  Model(ByteReader& stored, uint64_t version);
   size_t memory_bytes() const;
 
   Phrases phrases;
