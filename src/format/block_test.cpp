@@ -109,6 +109,12 @@ std::vector<Block> build(const Model& model, const Keys& keys, BlockScale size =
   return blocks;
 }
 
+size_t stored_bytes(const std::vector<Block>& blocks) {
+  size_t bytes = 0;
+  for (const Block& block : blocks) bytes += block.stored.size();
+  return bytes;
+}
+
 auto fields_of(const Entry& entry) { return std::tuple(entry.key, entry.lcp, entry.count); }
 
 void expect_scan(const Model& model, const std::vector<Block>& blocks) {
@@ -163,6 +169,123 @@ TEST(Block, SeeksAndMovesLikeAnArray) {
       }
     }
   });
+}
+
+TEST(Block, AModelPaysOnItsOwnKeys) {
+  for (const size_t kind : {0, 1}) {
+    const Keys keys = make_keys(kMakers[kind], 3000, 4);
+    EXPECT_LT(stored_bytes(build(models()[1 + kind], keys)),
+              stored_bytes(build(KeyModel::none(), keys)) * 3 / 4);
+  }
+}
+
+TEST(Block, AnAgedModelCostsLittle) {
+  for (const KeyMaker make : {binary, tiny}) {
+    const Keys keys = make_keys(make, 30'000, 5);
+    EXPECT_LT(stored_bytes(build(models()[1], keys)), stored_bytes(build(KeyModel::none(), keys)) * 21 / 20);
+  }
+}
+
+TEST(Block, PackedTailsAreTakenOverAsTheyAre) {
+  const Model& model = models()[2];
+  BlockIterator heads(model, BlockIterator::Gives::kHeads);
+  BlockBuilder builder(model);
+  size_t tails = 0;
+  const Keys keys = make_keys(cdx_line, 2000, 6);
+  for (const Block& block : build(model, keys)) {
+    heads.load(block.stored, heads.entry().key);
+    for (const Entry& entry : block.entries) {
+      ASSERT_EQ(heads.whole_key(), entry.key);
+      ASSERT_EQ(heads.entry().lcp, std::min<size_t>(entry.lcp, heads.entry().key.size()));
+      tails += heads.entry().key.size() < entry.key.size() ? 1 : 0;
+      builder.add(heads.entry(), heads.packed_tail());
+      heads.next();
+    }
+    std::string again;
+    builder.finish(again);
+    ASSERT_TRUE(again == block.stored);
+  }
+  EXPECT_GT(tails, 1800);
+}
+
+TEST(Block, HoldsTheLongestKeys) {
+  Random random(7);
+  Keys keys = make_keys(cdx_line, 200, 7);
+  for (std::string key : {"", "org,m)/ 20240101120000 "}) {
+    while (key.size() < kMaxKeyBytes) key += binary(random);
+    key.resize(kMaxKeyBytes - 1);
+    keys[key] = keys[key + "a"] = keys[key + "b"] = 1;
+  }
+  for (const Model& model : models()) expect_scan(model, build(model, keys, BlockScale::kLarge));
+}
+
+TEST(Block, HoldsTheMostEntries) {
+  Keys keys;
+  for (int number = 0; number < 40'000; ++number)
+    keys[fmt::format("{}{:05}", std::string(200, 'p'), number)] = UINT64_MAX;
+  for (const Model& model : models()) expect_scan(model, build(model, keys, BlockScale::kLarge));
+}
+
+TEST(Block, EndsWhereTheSeparatorIsShort) {
+  Random random(8);
+  Keys keys;
+  while (keys.size() < 300) {
+    const std::string stem = letters(random, 4000, "abcdefgh");
+    for (int leaf = 0; leaf < 5; ++leaf) ++keys[stem + path(random)];
+  }
+  for (const Block& block : build(models()[1], keys)) EXPECT_LT(block.base().size(), 10);
+}
+
+TEST(Block, RefusesALineEndInAKey) {
+  BlockBuilder builder(KeyModel::none());
+  builder.add({"a\nb"});
+  std::string stored;
+  EXPECT_THROW(builder.finish(stored), Error);
+}
+
+TEST(Block, DamageFailsTheChecksumAndNeverOverruns) {
+  for_each_model_and_kind([](const Model& model, const Keys& keys) {
+    Random random(9);
+    const Block block = build(model, keys).front();
+    EXPECT_THROW(verify_block(block.stored, 1), Error);
+    EXPECT_THROW(size_of_block(block.stored.substr(0, block.stored.size() - 1)), Error);
+    BlockIterator iterator(model);
+    for (int round = 0; round < 200; ++round) {
+      std::string damaged = block.stored;
+      damaged[random() % (1 + (random() % damaged.size()))] ^= static_cast<char>(1 << random() % 8);
+      EXPECT_THROW(verify_block(damaged), Error);
+      try {
+        iterator.load(damaged);
+        iterator.seek(block.entries[random() % block.entries.size()].key);
+        while (iterator.next()) EXPECT_LE(iterator.entry().lcp, iterator.entry().key.size());
+      } catch (const Error& error) {
+        EXPECT_EQ(error.fault(), Fault::kCorrupt);
+      }
+    }
+  });
+}
+
+TEST(KeyModel, StaysWithinItsSizeAndIsRepeatable) {
+  for (const KeyMaker make : {url, cdx_line}) {
+    const Keys keys = make_keys(make, 3000, 10);
+    for (const size_t max_bytes : {0, 600, 5000}) {
+      const Model model = train(keys, max_bytes);
+      EXPECT_LE(model->stored().size(), max_bytes);
+      EXPECT_EQ(model->id(), train(keys, max_bytes)->id());
+    }
+  }
+}
+
+TEST(KeyModel, IsEmptyWhereItWouldNotHelp) {
+  for (const Keys& keys : {Keys(), make_keys(url, 20, 11), make_keys(binary, 3000, 11)})
+    EXPECT_EQ(train(keys)->id(), 0);
+}
+
+TEST(KeyModel, IsLoadedOnceAndCheckedAgainstItsId) {
+  const Model model = train(make_keys(url, 2000, 12));
+  EXPECT_THROW(KeyModel::cached(model->id(), [] { return models()[1]->stored(); }), Error);
+  const Model first = KeyModel::cached(model->id(), [&] { return model->stored(); });
+  EXPECT_EQ(KeyModel::cached(model->id(), nullptr), first);
 }
 
 }  // namespace

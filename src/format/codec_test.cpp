@@ -11,7 +11,7 @@
 #include "base/varint.h"
 #include "format/ascii_frame.h"
 #include "format/codec_zstd.h"
-#include "format/test_version4_model.h"
+#include "format/test_old_models.h"
 #include "format/text_model_tables.h"
 #include "gen/test_keys.h"
 #include "strings/lcp.h"
@@ -463,16 +463,14 @@ TEST(TextModelTest, SurvivesDamageToItself) {
   EXPECT_TRUE(is_refused([&] { TextModel("\x7f" + stored.substr(1)); }));
 }
 
-// Tight files hold such models.
-TEST(TextModelTest, ReadsWhatVersion4Packed) {
-  std::string sample(kVersion4Sample.size(), '\0');
-  ASSERT_EQ(
-      sodium_base642bin(reinterpret_cast<uint8_t*>(sample.data()), sample.size(), kVersion4Sample.data(),
-                        kVersion4Sample.size(), "\n", nullptr, nullptr, sodium_base64_VARIANT_ORIGINAL),
-      0);
+void expect_to_read(std::string_view base64, std::array<size_t, 2> sizes) {
+  std::string sample(base64.size(), '\0');
+  ASSERT_EQ(sodium_base642bin(reinterpret_cast<uint8_t*>(sample.data()), sample.size(), base64.data(),
+                              base64.size(), "\n", nullptr, nullptr, sodium_base64_VARIANT_ORIGINAL),
+            0);
   ByteReader fields(sample);
   const TextModel model(fields.sized());
-  for (const size_t size : {300, 5000}) {
+  for (const size_t size : sizes) {
     Random random(size);
     const std::string text = lines(random, size);
     const std::string packed(fields.sized());
@@ -485,6 +483,10 @@ TEST(TextModelTest, ReadsWhatVersion4Packed) {
       is_refused([&] { unpack(damage(packed, random), size, raw, &model); });
   }
 }
+
+// Tight files hold such models.
+TEST(TextModelTest, ReadsWhatVersion4Packed) { expect_to_read(kVersion4Sample, {300, 5000}); }
+TEST(TextModelTest, ReadsWhatVersion5Packed) { expect_to_read(kVersion5Sample, {300, 2500}); }
 
 TEST(TextModelTest, StaysWithinItsSizeAndIsRepeatable) {
   Random random(9);
