@@ -66,7 +66,8 @@ class Output {
   std::span<char> room_;
 };
 
-size_t write_text(const Model& model, std::string_view raw, std::span<char> room, Workspace& space) {
+size_t write_text(const Model& model, std::string_view raw, std::span<char> room,
+                  std::span<const PlacedField> known, Workspace& space) {
   const Symbols& symbols = space.symbols;
   Output out(room);
   if (!model.phrases.empty()) {
@@ -76,7 +77,8 @@ size_t write_text(const Model& model, std::string_view raw, std::span<char> room
     if (!shortened.empty()) raw = shortened;
   }
   while (!raw.empty()) {
-    raw.remove_prefix(space.segment.cut(raw, model.lexicon));
+    if (!known.empty()) space.segment.adopt(raw, known);
+    raw.remove_prefix(known.empty() ? space.segment.cut(raw, model.lexicon) : raw.size());
     space.symbols.assign(space.segment, space.finder.find(space.segment, model.lexicon), model.lexicon,
                          model.field_coder);
     const std::string_view lanes = write_lanes(model, space);
@@ -91,10 +93,11 @@ size_t write_text(const Model& model, std::string_view raw, std::span<char> room
 
 }  // namespace
 
-size_t pack_text(const Model& model, std::string_view raw, std::span<char> room) {
+size_t pack_text(const Model& model, std::string_view raw, std::span<char> room,
+                 std::span<const PlacedField> known) {
   if (model.version4) return 0;
-  return with_workspace<Workspace>(raw.size(),
-                                   [&](Workspace& space) { return write_text(model, raw, room, space); });
+  return with_workspace<Workspace>(
+      raw.size(), [&](Workspace& space) { return write_text(model, raw, room, known, space); });
 }
 
 }  // namespace prefixsort::text
