@@ -47,12 +47,6 @@ class Boundaries {
   // Takes as much from the front of `text` as fits, and returns how much.
   size_t find(std::string_view text);
 
-  // In place of `find`. Returns room for the starts.
-  uint32_t* adopt(std::string_view text, size_t count) {
-    text.copy(text_.make(text.size() + 192), text.size());
-    return starts_.make((count_ = count) + 80);
-  }
-
   View view() const { return {text_.get(), starts_.get(), outside_.get(), count_}; }
   // In order, and then one that starts after all text.
   std::span<const Identifier> identifiers() const { return identifiers_; }

@@ -15,32 +15,11 @@ struct Field {
   Body body;
 };
 
-struct PlacedField {
-  uint32_t start;
-  Field field;
-};
-
 // One segment, cut into fields.
 class TextSegment {
  public:
   // Takes as much from the front of `text` as fits, and returns how much.
   size_t cut(std::string_view text, const Lexicon& lexicon);
-
-  // In place of `cut`, for a text whose fields are known.
-  void adopt(std::string_view text, std::span<const PlacedField> known) {
-    uint32_t* const starts = boundaries_.adopt(text, known.size());
-    Field* const fields = fields_.make(known.size());
-    uint16_t* const unknown = unknown_.make(known.size());
-    size_t unknown_count = 0;
-    for (size_t at = 0; at < known.size(); ++at) {
-      starts[at] = known[at].start;
-      fields[at] = known[at].field;
-      unknown[unknown_count] = at;
-      unknown_count += known[at].field.body.body_class < kFirstWordClass ? 1 : 0;
-    }
-    starts[known.size()] = text.size();
-    unknown_count_ = unknown_count;
-  }
 
   std::span<const Field> fields() const { return {fields_.get(), boundaries_.view().count}; }
   // The numbers of those that are runs or spelled.

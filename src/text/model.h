@@ -36,9 +36,7 @@ struct Model {
 std::string train_model(std::string_view sample, size_t most_bytes, size_t piece_bytes);
 
 // Returns the packed length, or 0 if it does not fit.
-// If the text is one segment, the model has no phrases and the fields are `known`, it is not parsed.
-size_t pack_text(const Model& model, std::string_view raw, std::span<char> room,
-                 std::span<const PlacedField> known = {});
+size_t pack_text(const Model& model, std::string_view raw, std::span<char> room);
 
 // Fills `raw`, and returns whether `packed` held just that many bytes. Safe on any input, with any model.
 bool unpack_text(const Model& model, std::string_view packed, std::string& raw);

@@ -66,8 +66,7 @@ class Output {
   std::span<char> room_;
 };
 
-size_t write_text(const Model& model, std::string_view raw, std::span<char> room,
-                  std::span<const PlacedField> known, Workspace& space) {
+size_t write_text(const Model& model, std::string_view raw, std::span<char> room, Workspace& space) {
   const Symbols& symbols = space.symbols;
   Output out(room);
   if (!model.phrases.empty()) {
@@ -77,8 +76,7 @@ size_t write_text(const Model& model, std::string_view raw, std::span<char> room
     if (!shortened.empty()) raw = shortened;
   }
   while (!raw.empty()) {
-    if (!known.empty()) space.segment.adopt(raw, known);
-    raw.remove_prefix(known.empty() ? space.segment.cut(raw, model.lexicon) : raw.size());
+    raw.remove_prefix(space.segment.cut(raw, model.lexicon));
     space.symbols.assign(space.segment, space.finder.find(space.segment, model.lexicon), model.lexicon,
                          model.field_coder);
     const std::string_view lanes = write_lanes(model, space);
@@ -93,11 +91,10 @@ size_t write_text(const Model& model, std::string_view raw, std::span<char> room
 
 }  // namespace
 
-size_t pack_text(const Model& model, std::string_view raw, std::span<char> room,
-                 std::span<const PlacedField> known) {
+size_t pack_text(const Model& model, std::string_view raw, std::span<char> room) {
   if (model.version4) return 0;
-  return with_workspace<Workspace>(
-      raw.size(), [&](Workspace& space) { return write_text(model, raw, room, known, space); });
+  return with_workspace<Workspace>(raw.size(),
+                                   [&](Workspace& space) { return write_text(model, raw, room, space); });
 }
 
 }  // namespace prefixsort::text
