@@ -36,12 +36,17 @@ uint64_t Tally::total(const Code& code) const {
 
 void Tally::fit(Code& code) const {
   const auto found = counts_.find(&code);
-  if (found == counts_.end()) return;
+  if (found == counts_.end() || !code.lengths.empty()) return;
   // A symbol that was not seen counts as 1, which must weigh little even in a small sample.
   std::vector<uint32_t> counts = found->second;
   for (uint32_t& count : counts) count *= 16;
   code.lengths = text::code_lengths(counts, counts.size() > 256 ? Code::kMostBits : Code::kMostBits - 1);
   code.prepare(counts.size());
+}
+
+void Spelling::prepare() {
+  sizes.prepare(kNumberSymbols);
+  bytes.prepare(256);
 }
 
 void Spelling::put(std::string_view text, Writer& out) const {

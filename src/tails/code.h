@@ -39,7 +39,7 @@ class Tally {
  public:
   void count(const Code& code, unsigned symbol);
   uint64_t total(const Code& code) const;
-  // Fits the code to what has been counted for it, if anything.
+  // Fits the code to what has been counted for it, if anything, unless it was fitted before.
   void fit(Code& code) const;
 
  private:
@@ -67,7 +67,6 @@ class Writer {
     put(code, (4 * low_bits) + static_cast<unsigned>(number >> low_bits), text::low_bits(number, low_bits),
         low_bits);
   }
-  // `other` may lie further on in the same room.
   [[gnu::always_inline]] void put_all(const Writer& other) {
     size_t at = 0;
     for (; at + 56 < other.bits_; at += 56) put(text::low_bits(load8(other.start_ + (at / 8)), 56), 56);
@@ -119,6 +118,7 @@ class Reader {
 
 // Text that nothing else predicts: its size, and its bytes one by one.
 struct Spelling {
+  void prepare();
   void put(std::string_view text, Writer& out) const;
   // At most one for each bit that is left.
   size_t take_size(Reader& in) const;

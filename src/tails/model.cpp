@@ -11,20 +11,22 @@ namespace prefixsort::tails {
 namespace {
 
 constexpr size_t kMostPlainBytes = 8 << 20;
-constexpr size_t kMostMemoryBytes = 32 << 20;
+constexpr size_t kMostMemoryBytes = 64 << 20;
 
+void visit(auto& each, Spelling& spelling) { each(spelling.sizes, spelling.bytes); }
 void visit(auto& each, Span& span) { each(span.kind, span.at, span.size, span.bits, span.base); }
 void visit(auto& each, Template& form) { each(form.text, form.spans); }
 void visit(auto& each, NameCode& code) {
-  each(code.templates, code.stems, code.has_serials, code.ways, code.distances, code.serials);
+  each(code.templates, code.stems, code.has_serials, code.choices, code.distances, code.serials,
+       code.spelling);
 }
-void visit(auto& each, Form& form) { each(form.kind, form.variant, form.size, form.lead); }
+void visit(auto& each, Form& form) { each(form.kind, form.alphabet, form.size, form.lead); }
 void visit(auto& each, Field& field) {
   each(field.lead, field.end, field.columns, field.next, field.next_code, field.words, field.forms);
   each(field.form_code, field.numbers, field.follows_digest, field.names);
 }
 void visit(auto& each, Model& model) {
-  each(model.fields, model.shapes, model.shape_code, model.spelling.sizes, model.spelling.bytes);
+  each(model.fields, model.shapes, model.shape_code, model.spelling);
   each(model.urls.edits, model.urls.cases, model.urls.copies, model.urls.jumps);
   each(model.column.sizes, model.column.kept, model.column.added);
 }
@@ -109,10 +111,9 @@ void add_steps(Model& model, Field& field) {
   field.first_form_step = model.steps.size();
   for (const Form& form : field.forms) {
     require(form.kind >= Form::kNumber && form.kind <= Form::kName);
-    require(form.variant < kAlphabets.size() && form.size <= kMostDigestBytes);
-    if (form.kind != Form::kUrl) add(form.kind, form.lead.view(), form.variant, form.size);
-    for (uint8_t variant = 0; form.kind == Form::kUrl && variant < kUrlVariants; ++variant)
-      add(form.kind, form.lead.view(), variant);
+    require(form.alphabet < kAlphabets.size() && form.size <= kMostDigestBytes);
+    for (unsigned variant = 0; variant < form.variants(); ++variant)
+      add(form.kind, form.lead.view(), form.kind == Form::kDigest ? form.alphabet : variant, form.size);
   }
 }
 
@@ -127,6 +128,8 @@ void Model::prepare_fields() {
     require(std::ranges::max(field.next) < fields.size());
     add_steps(*this, field);
     field.word_index = WordIndex(field.words);
+    if (!field.words.empty() && field.end <= Field::kAtQuote)
+      field.usual = Word(std::string(field.words[0].view()) + (field.end == Field::kAtQuote ? '"' : ' '));
     field.next_code.prepare(field.next.size());
     field.form_code.prepare(steps.size() - field.first_step);
     if (std::ranges::count(field.forms, Form::kNumber, &Form::kind) > 0)
@@ -136,9 +139,8 @@ void Model::prepare_fields() {
   for (Code& code : urls.edits) code.prepare(UrlCode::kEdits);
   for (Code& code : urls.cases) code.prepare(UrlCode::kCases);
   for (Code& code : column.sizes) code.prepare(kNumberSymbols);
-  for (Code* code : {&urls.copies, &urls.jumps, &spelling.sizes, &column.kept, &column.added})
-    code->prepare(kNumberSymbols);
-  spelling.bytes.prepare(256);
+  for (Code* code : {&urls.copies, &urls.jumps, &column.kept, &column.added}) code->prepare(kNumberSymbols);
+  spelling.prepare();
 }
 
 void Model::prepare_shapes() {

@@ -17,10 +17,15 @@ namespace prefixsort::tails {
 struct Form {
   enum Kind : uint8_t { kWord, kSpelled, kNumber, kDigest, kUrl, kName };
 
+  unsigned variants() const {
+    if (kind == kUrl) return kUrlVariants;
+    return kind == kName ? NameCode::kVariants : 1;
+  }
+
   Kind kind;
-  uint8_t variant = 0;  // a digest's alphabet, or a UrlVariant
-  uint8_t size = 0;     // of a digest
-  Word lead;            // such as "sha1:" or "https://www."
+  uint8_t alphabet = 0;  // of a digest
+  uint8_t size = 0;      // of a digest
+  Word lead;             // such as "sha1:" or "https://www."
 };
 
 struct Field {
@@ -33,7 +38,7 @@ struct Field {
   std::vector<uint16_t> next;  // the commonest first, and kRest last
   Code next_code;
 
-  // Its forms are numbered: 0 is spelled, then come the words, and then these. A URL has a number for each
+  // Its forms are numbered: 0 is spelled, then come the words, and then these. These have a number for each
   // variant. URLs come last, the longest lead first.
   std::vector<Word> words;
   std::vector<Form> forms;
@@ -44,6 +49,7 @@ struct Field {
 
   // Set by `Model::prepare_fields`.
   WordIndex word_index;
+  Word usual;  // the commonest word and the byte that ends it
   uint16_t first_step = 0;
   uint16_t first_form_step = 0;
 };
@@ -54,12 +60,12 @@ struct Step {
   uint16_t text_bytes;
   uint8_t field;
   Form::Kind kind;
-  uint8_t variant;
+  uint8_t variant;  // or a digest's alphabet
   uint8_t size;
 };
 
 constexpr size_t kMostFields = 128;
-constexpr size_t kMostShapeSteps = 48;
+constexpr size_t kMostShapeSteps = 32;
 constexpr size_t kMostShapes = 1024;
 // Two fields are always there: one that comes before the tail, and one for a rest that nothing else fits.
 constexpr uint16_t kStart = 0;

@@ -1,27 +1,34 @@
-//   numbers piece = way | for a stem: its distance from the expected one, and the serial number
+//   stem     = its distance from the expected one | the serial number
+//   template = which, unless it is the first way | its spans, as plain bits
 //
-// A template's spans are plain bits. They go to the names piece if they are enough to be worth its cost,
-// and otherwise follow the way.
+// Spans go to the names piece if they are enough to be worth its cost, and so does a name that fits nothing
+// and is spelled. All else goes to the numbers piece.
 
 #include "tails/names.h"
-
-#include <chrono>
 
 namespace prefixsort::tails {
 namespace {
 
 constexpr std::string_view kLetters = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
 constexpr size_t kLeastBitsOfPiece = 20;
+constexpr size_t kFan = 8;
 constexpr int64_t kDay = 86400;
 
-void write_time(int64_t seconds, char* out) {
-  const auto days = std::chrono::floor<std::chrono::days>(std::chrono::seconds(seconds));
-  const std::chrono::year_month_day date{std::chrono::sys_days(days)};
-  const auto time = static_cast<uint32_t>(seconds - (days.count() * kDay));
-  const auto year = static_cast<unsigned>(static_cast<int>(date.year()));
-  store8(out, format_digits((year * 10000) + (static_cast<unsigned>(date.month()) * 100) +
-                            static_cast<unsigned>(date.day())));
-  store8(out + 8, format_digits((time / 3600 * 10000) + (time / 60 % 60 * 100) + (time % 60), 6));
+// Eight digits as four numbers.
+std::array<unsigned, 4> pairs_of(const char* at) {
+  const uint64_t digits = load8(at) ^ kZeros;
+  const auto bytes = std::bit_cast<std::array<uint8_t, 8>>((digits * 10) + (digits >> 8));
+  return {bytes[0], bytes[2], bytes[4], bytes[6]};
+}
+
+void write_time(uint64_t seconds, char* out) {
+  const auto days = static_cast<uint32_t>(seconds / kDay);
+  const auto time = static_cast<uint32_t>(seconds % kDay);
+  const uint32_t months = days / 31;
+  const std::array pairs = {months / 1200 % 100, months / 12 % 100, (months % 12) + 1, (days % 31) + 1,
+                            time / 3600,         time / 60 % 60,    time % 60};
+#pragma unroll
+  for (size_t i = 0; i < pairs.size(); ++i) std::memcpy(out + (2 * i), &kThreeDigits[pairs[i]][1], 2);
 }
 
 // What a span stores, if the name fits it. `time` is that of the last span with one.
@@ -100,13 +107,11 @@ void check_span(const Span& span) {
 
 std::optional<int64_t> seconds_of(const char* stamp) {
   if (first_bits(~mask_of(stamp, '0', '9'), kStampBytes) != 0) return {};
-  const auto pair = [&](size_t at) -> unsigned { return (10 * (stamp[at] - '0')) + stamp[at + 1] - '0'; };
-  const std::chrono::year_month_day date(std::chrono::year(static_cast<int>((100 * pair(0)) + pair(2))),
-                                         std::chrono::month(pair(4)), std::chrono::day(pair(6)));
-  const bool is_date = (pair(4) - 1 < 12 && pair(6) - 1 < 28) || date.ok();  // `ok` branches on the month
-  if (!is_date || pair(8) >= 24 || pair(10) >= 60 || pair(12) >= 60) return {};
-  const unsigned time = (pair(8) * 3600) + (pair(10) * 60) + pair(12);
-  return (std::chrono::sys_days(date).time_since_epoch().count() * kDay) + time;
+  const auto [century, year, month, day] = pairs_of(stamp);
+  const auto [hour, minute, second, beyond] = pairs_of(stamp + 8);
+  if (month - 1 >= 12 || day - 1 >= 31 || hour >= 24 || minute >= 60 || second >= 60) return {};
+  const unsigned days = (((century * 100 + year) * 12 + month - 1) * 31) + day - 1;
+  return (days * kDay) + int64_t{(hour * 3600) + (minute * 60) + second};
 }
 
 unsigned letter_value(char byte) {
@@ -160,17 +165,25 @@ void NameCode::prepare() {
     stem_serials_.push_back(has_serials ? serial_of(stem.view()) : Serial{});
   }
   if (!stems.empty() && stem_times_.back() == 0) stem_times_.clear();
-  ways.prepare(1 + templates.size());
+  size_t places = 1;
+  while (places < stem_times_.size()) places *= kFan;
+  stem_times_.resize(places, UINT64_MAX);
+  choices.prepare(templates.size() + 1);
   distances.prepare(kNumberSymbols);
   serials.prepare(kNumberSymbols);
+  spelling.prepare();
 }
 
-// The last that is not later than the timestamp. std::upper_bound would mispredict half of its branches.
+// The last that is not later than the timestamp. It asks eight places at once, and does not branch on them.
 size_t NameCode::expected_stem(const char* stamp) const {
   const uint64_t time = parse_number(padded(stamp, kStampBytes));
   size_t first = 0;
-  for (size_t count = stem_times_.size(); count > 1; count -= count / 2)
-    first = __builtin_unpredictable(stem_times_[first + (count / 2)] <= time) ? first + (count / 2) : first;
+  for (size_t step = stem_times_.size() / kFan; step > 0; step /= kFan) {
+    size_t passed = 0;
+#pragma unroll
+    for (size_t i = 1; i < kFan; ++i) passed += stem_times_[first + (i * step)] <= time ? 1 : 0;
+    first += passed * step;
+  }
   return first;
 }
 
@@ -183,15 +196,14 @@ bool NameCode::put_stem(Padded name, const char* stamp, Writer& out) const {
   const size_t expected = expected_stem(stamp);
   const std::optional<uint32_t> found = stem_index_.find(stems, padded(stem.data(), name.size()));
   if (!found) return false;
-  out.put(ways, 0);
   out.put_number(distances, zigzag(static_cast<int64_t>(*found - expected)));
   if (serial.size > 0) out.put_number(serials, parse_digits(&name[serial.at], serial.size));
   return true;
 }
 
-bool NameCode::put(Padded name, const char* stamp, Writer& numbers, Writer& names) const {
-  if (name.size() > kMostWordBytes) return false;
-  if (!stems.empty() && put_stem(name, stamp, numbers)) return true;
+std::optional<unsigned> NameCode::put(Padded name, const char* stamp, Writer& numbers, Writer& names) const {
+  if (name.size() > kMostWordBytes) return {};
+  if (!stems.empty() && put_stem(name, stamp, numbers)) return kFirstWay;
   for (const Template& form : templates) {
     if (form.text.size() != name.size() || !has_fixed_text(form, name)) continue;
     std::array<uint64_t, kMostWordBytes> values;
@@ -203,17 +215,21 @@ bool NameCode::put(Padded name, const char* stamp, Writer& numbers, Writer& name
       values[count++] = *value;
     }
     if (count < form.spans.size()) continue;
-    numbers.put(ways, 1 + (&form - templates.data()));
+    const bool is_first = stems.empty() && &form == templates.data();
+    if (!is_first) numbers.put(choices, &form - templates.data());
     Writer& out = form.bits >= kLeastBitsOfPiece ? names : numbers;
     for (size_t i = 0; i < count; ++i) out.put(values[i], form.spans[i].bits);
-    return true;
+    return is_first ? kFirstWay : kOtherWay;
   }
-  return false;
+  // In this piece, a block drops its repeats.
+  if (names.bits() + ((name.size() + 2) * Code::kMostBits) > 8 * kMostShortBytes) return {};
+  numbers.put(choices, templates.size());
+  spelling.put(name, names);
+  return kOtherWay;
 }
 
-char* NameCode::take(const char* stamp, Reader& numbers, Reader& names, char* out) const {
-  const unsigned way = numbers.take(ways);
-  if (way == 0) {
+char* NameCode::take(unsigned variant, const char* stamp, Reader& numbers, Reader& names, char* out) const {
+  if (variant == kFirstWay && !stems.empty()) {
     const size_t index = expected_stem(stamp) + unzigzag(numbers.take_number(distances));
     require(index < stems.size());
     const Padded stem = stems[index].view();
@@ -224,7 +240,9 @@ char* NameCode::take(const char* stamp, Reader& numbers, Reader& names, char* ou
     }
     return out + stem.size();
   }
-  const Template& form = templates[way - 1];
+  const size_t choice = variant == kFirstWay ? 0 : numbers.take(choices);
+  if (choice == templates.size()) return spelling.take_bytes(spelling.take_size(names), names, out);
+  const Template& form = templates[choice];
   const Padded text = form.text.view();
   Reader& in = form.bits >= kLeastBitsOfPiece ? names : numbers;
   append<2 * kStride>(out, text);

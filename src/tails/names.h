@@ -51,20 +51,23 @@ struct Template {
 
 struct NameCode {
   static constexpr size_t kMostTemplates = 128;
+  // The first way is a stem, or else the first template. As a part of the shape, it costs almost nothing.
+  enum Variant : uint8_t { kFirstWay, kOtherWay, kVariants };
 
   // Throws kCorrupt.
   void prepare();
-  // `stamp` is kStampBytes, padded. Returns false if it wrote nothing and cannot.
-  bool put(Padded name, const char* stamp, Writer& numbers, Writer& names) const;
-  // Needs padded room for kMostWordBytes, and returns the end.
-  char* take(const char* stamp, Reader& numbers, Reader& names, char* out) const;
+  // `stamp` is kStampBytes, padded. Returns the name's variant, or nothing if it wrote nothing and cannot.
+  std::optional<unsigned> put(Padded name, const char* stamp, Writer& numbers, Writer& names) const;
+  // Needs padded room for a byte for each bit of a short piece, and returns the end.
+  char* take(unsigned variant, const char* stamp, Reader& numbers, Reader& names, char* out) const;
 
   std::vector<Template> templates;
   std::vector<Word> stems;  // with zeros for the serial number, if `has_serials`; else whole names
   bool has_serials = false;
-  Code ways;  // 0 for a stem, or 1 + a template
+  Code choices;  // a template, or last, spelling
   Code distances;
   Code serials;
+  Spelling spelling;
 
   struct Serial {
     uint8_t at = 0;
@@ -84,7 +87,7 @@ struct NameCode {
   std::vector<Serial> stem_serials_;
 };
 
-// Since 1970, if the 14 bytes are a date and time.
+// If the 14 bytes are a date and time. All months count as 31 days, which spoils few differences.
 std::optional<int64_t> seconds_of(const char* stamp);
 // 62 if it is neither a digit nor a letter.
 unsigned letter_value(char byte);
@@ -94,7 +97,7 @@ struct NameSample {
   const char* stamp;
 };
 
-// The stems and templates take about `most_bytes` when stored. The codes are left to be fitted.
+// The stems and templates take about `most_bytes` when stored. Of the codes, it fits only the spelling.
 NameCode train_names(std::span<const NameSample> samples, size_t most_bytes);
 
 }  // namespace prefixsort::tails

@@ -14,6 +14,8 @@ namespace {
 using Group = std::vector<NameSample>;
 
 constexpr size_t kLeastGroup = 3;
+constexpr size_t kMostStudied = 1024;            // of a group
+constexpr size_t kLeastBytesForSpelling = 2048;  // a smaller model has better uses for its room
 constexpr size_t kStoredStemBytes = 16;
 constexpr size_t kStoredTemplateBytes = 40;
 
@@ -199,8 +201,10 @@ double add_templates(std::span<const NameSample> samples, size_t most, NameCode&
   std::vector<Template> loose_ones;
   for (const Group& group : group_names(samples)) {
     if (code.templates.size() + loose_ones.size() + 2 > most) break;
-    const Template tight = TemplateTrainer(group, true).train();
-    const Template loose = TemplateTrainer(group, false).train();
+    Group some;
+    for (size_t i = 0; i < group.size(); i += (group.size() / kMostStudied) + 1) some.push_back(group[i]);
+    const Template tight = TemplateTrainer(some, true).train();
+    const Template loose = TemplateTrainer(some, false).train();
     if (std::max(bits_of(tight), bits_of(loose)) > Template::kMostBits) continue;
     code.templates.push_back(tight);
     if (bits_of(loose) > bits_of(tight)) loose_ones.push_back(loose);
@@ -228,20 +232,33 @@ Stems find_stems(std::span<const NameSample> samples, bool has_serials, size_t m
     }
     if (++counts[stem] == 1) has_times &= NameCode::time_of(one.name) != 0;
   }
+  if (counts.size() > samples.size() * 3 / 4) return {};
   Stems stems{commonest(counts, most, 1)};
   // A sample counts as a hit only if the list would have its stem without it.
   size_t hits = 0;
   for (const std::string& stem : stems.texts) hits += counts[stem] - 1;
-  if (hits < samples.size() / 4 + 1) return {};
   const double bits = (std::log2(stems.texts.size()) / (has_times ? 2 : 1)) + std::log2(highest + 1.0) + 2;
   stems.saved_bits = static_cast<double>(hits) * (template_bits - bits);
   return stems;
+}
+
+// Names that fit nothing will have other letters than these, but as many digits.
+void fit_spelling(std::span<const NameSample> samples, Spelling& spelling) {
+  spelling.prepare();
+  Tally tally;
+  for (unsigned byte = '!'; byte <= '~'; ++byte) tally.count(spelling.bytes, byte);
+  for (const uint8_t byte : std::string_view("abcdefghijklmnopqrstuvwxyz-_./"))
+    tally.count(spelling.bytes, byte);
+  for (size_t i = 0; i < samples.size(); i += (samples.size() / 8) + 1)
+    for (const uint8_t byte : samples[i].name) tally.count(spelling.bytes, byte);
+  tally.fit(spelling.bytes);
 }
 
 }  // namespace
 
 NameCode train_names(std::span<const NameSample> samples, size_t most_bytes) {
   NameCode code;
+  if (most_bytes >= kLeastBytesForSpelling) fit_spelling(samples, code.spelling);
   const size_t most_templates =
       std::clamp<size_t>(most_bytes / 2 / kStoredTemplateBytes, 2, NameCode::kMostTemplates);
   const double template_bits =

@@ -1,7 +1,8 @@
 // One pass over a tail's fields, which never goes back. pieces.h draws the result.
 //
-//   text piece = shape | for each value in turn, its edits and cases or its spelling
-//   shape      = its code, or 0 and then for each field: which follows the last, and its form
+//   numbers piece = shape | each number and name in turn, without the last byte if that is 0
+//   shape         = its code, or 0 and then for each field: which follows the last, and its form
+//   text piece    = for each value in turn, its edits and cases, or its spelling
 
 #include "base/cpu.h"
 #include "tails/digest.h"
@@ -10,9 +11,10 @@
 namespace prefixsort::tails {
 namespace {
 
+constexpr size_t kMostShapeBytes = ((1 + 2 * kMostShapeSteps) * Code::kMostBits / 8) + 1;
 // A piece that has reached this size takes no further value, so it stays short.
-constexpr size_t kFullBytes = 120;
-constexpr size_t kMostShapeBytes = (1 + 2 * kMostShapeSteps) * Code::kMostBits / 8;
+constexpr size_t kFullBytes =
+    kMostShortBytes - kMostShapeBytes - ((Code::kMostBits + Template::kMostBits + 7) / 8);
 
 Writer put_steps(const Model& model, std::string_view shape, Writer out) {
   const Field* last = &model.fields[kStart];
@@ -37,8 +39,7 @@ struct Rooms {
 class Packer {
  public:
   // Text is written straight to `out`, far enough on for all that comes before it.
-  static constexpr size_t kTextStart =
-      (kShortPieces.size() * (1 + kMostShortBytes)) + kMostShapeBytes + kStride;
+  static constexpr size_t kTextStart = (kShortPieces.size() * (1 + kMostShortBytes)) + kStride;
 
   [[gnu::always_inline]] Packer(const Model& model, Padded head, Tally* tally, Rooms& rooms, char* out)
       : model_(model),
@@ -58,6 +59,11 @@ class Packer {
     do {
       field = steps + 1 < kMostShapeSteps ? &next_field(*field, rest) : &model_.fields[kRest];
       rest = rest.from(field->lead.size());
+      if (field->usual.size() > 0 && starts_with(rest, field->usual.view())) {
+        rooms_.shape[steps++] = field->first_step + 1;
+        rest = rest.from(field->usual.size() - 1);
+        continue;
+      }
       const size_t size = value_bytes(rest, field->end);
       rooms_.shape[steps++] = put_value(*field, padded(rest.data(), size));
       rest = rest.from(size);
@@ -69,14 +75,15 @@ class Packer {
   [[gnu::always_inline]] char* finish(Padded shape) {
     out_[0] = static_cast<char>(digests_end_ - out_ - kShortPieces.size());
     out_[1] = static_cast<char>(names_.bytes().size());
-    out_[2] = static_cast<char>(numbers_.bytes().size());
-    char* const start = append(append(digests_end_, names_.bytes()), numbers_.bytes());
+    char* const start = append(digests_end_, names_.bytes());
     Writer out(start, tally_);
     const std::optional<uint32_t> known = model_.shape_index.find(model_.shapes, shape);
     out.put(model_.shape_code, known ? 1 + *known : 0);
     if (!known) out = put_steps(model_, shape, out);
-    out.put_all(text_);
-    return start + out.bytes().size();
+    out.put_all(numbers_);
+    const size_t size = out.bytes().size() - (out.bytes().ends_with('\0') ? 1 : 0);
+    out_[2] = static_cast<char>(size);
+    return append(start + size, text_.bytes());
   }
 
  private:
@@ -99,7 +106,7 @@ class Packer {
         if (const std::optional<unsigned> variant = put_as(field, form, value.from(form.lead.size())))
           return step + *variant;
       }
-      step += form.kind == Form::kUrl ? kUrlVariants : 1;
+      step += form.variants();
     }
     model_.spelling.put(value, text_);
     return field.first_step;
@@ -108,15 +115,17 @@ class Packer {
   [[gnu::always_inline]] std::optional<unsigned> put_as(const Field& field, const Form& form, Padded value) {
     if (form.kind == Form::kUrl) return model_.urls.put(value, head_.surt, model_.spelling, text_);
     if (form.kind == Form::kDigest) {
-      const Alphabet alphabet = kAlphabets[form.variant];
+      const Alphabet alphabet = kAlphabets[form.alphabet];
       if (value.size() != form.size || !is_digest(value, alphabet) || digests_end_ >= out_ + kFullBytes)
         return {};
       digests_end_ = pack_digest(value, alphabet, digests_end_);
       return 0;
     }
-    if (numbers_.bits() + names_.bits() >= 8 * kFullBytes) return {};
-    if (form.kind == Form::kName)
-      return field.names.put(value, head_.stamp, numbers_, names_) ? std::optional(0U) : std::nullopt;
+    if (numbers_.bits() >= 8 * kFullBytes) return {};
+    if (form.kind == Form::kName) {
+      if (names_.bits() >= 8 * kFullBytes) return {};
+      return field.names.put(value, head_.stamp, numbers_, names_);
+    }
     if (!is_number(value)) return {};
     if (!field.follows_digest) {
       numbers_.put_number(field.numbers, parse_number(value));

@@ -5,8 +5,8 @@
 //
 //   digests   their plain bits, and numbers that go with them, each in whole bytes
 //   names     the digits of file names, where those are many
-//   text      the line's shape, edits to URLs, and whatever is spelled out
-//   numbers   lengths, offsets, and the rest of file names
+//   text      edits to URLs, and whatever is spelled out
+//   numbers   the line's shape, lengths, offsets, and the rest of file names
 
 #pragma once
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 
@@ -116,13 +117,22 @@ constexpr uint64_t kZeros = 0x3030303030303030;
   return static_cast<uint32_t>((digits * 10000) + (digits >> 32));
 }
 
-// The last `size` of a number's 8 digits, as bytes.
+inline constexpr auto kThreeDigits = [] {
+  std::array<std::array<char, 4>, 1000> digits{};
+  for (int i = 0; i < 1000; ++i)
+    for (int place = 2, rest = i; place >= 0; --place, rest /= 10)
+      digits[i][place] = static_cast<char>('0' + (rest % 10));
+  return digits;
+}();
+
+// The last `size` of a number's 8 digits, as bytes. A larger number gives wrong digits.
 [[gnu::always_inline]] inline uint64_t format_digits(uint32_t value, size_t size = 8) {
-  uint64_t parts = value / 10000 | uint64_t{value % 10000} << 32;
-  uint64_t high = (parts * 10486 >> 20) & 0x0000007f0000007f;
-  parts = high | (parts - 100 * high) << 16;
-  high = (parts * 103 >> 10) & 0x000f000f000f000f;
-  return ((high | (parts - 10 * high) << 8) + kZeros) >> (64 - 8 * size);
+  const auto three = [](uint32_t part) -> uint64_t { return std::bit_cast<uint32_t>(kThreeDigits[part]); };
+  const uint32_t millions = value / 1'000'000;
+  const uint32_t thousands = value / 1000;
+  const uint64_t digits = three(millions % 128) >> 8 | three(thousands - (1000 * millions)) << 16 |
+                          three(value - (1000 * thousands)) << 40;
+  return digits >> (64 - 8 * size);
 }
 
 constexpr size_t kMostDigits = 14;

@@ -299,6 +299,15 @@ TEST(TailColumn, LeavesOutWhatEarlierRowsHave) {
   }
 }
 
+TEST(TailColumn, LeavesOutTheRepeatsOfAnUnknownName) {
+  TailColumnWriter writer(mixed_code());
+  Lines keys = Maker(8).lines(kElevenColumns, 100);
+  for (std::string& key : keys)
+    key = key.substr(0, key.rfind(' ')) + " another_collection/with-a-long-name.warc.gz";
+  EXPECT_LT(write_column(mixed_code(), writer, keys).size() / keys.size(),
+            round_trip(mixed_code(), keys) - 25);
+}
+
 TEST(TailColumn, DamagedColumnsAreSafe) {
   Maker maker(9);
   Lines keys = maker.lines(kMixed, 8);

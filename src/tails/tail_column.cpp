@@ -64,7 +64,6 @@ constexpr size_t kLongSize = kNumberSymbols - 1;
 
 template <Piece kPiece>
 unsigned TailColumnWriter::add_whole(Padded piece, Row& row) {
-  // No row before the first has this piece, but it counts as empty there.
   const auto take_from = [&](size_t rows_back) {
     if (rows_back - 1 >= std::min(rows_.size(), kMostRowsBack)) return false;
     const Row& earlier = rows_[rows_.size() - rows_back];
@@ -72,10 +71,12 @@ unsigned TailColumnWriter::add_whole(Padded piece, Row& row) {
     row.links[kPiece] = rows_back;
     return equal(piece, padded(bytes_.view().data() + earlier.starts[kPiece], earlier.sizes[kPiece]));
   };
+  // Before the first row, all pieces count as empty.
   if (piece.empty() && (rows_.empty() || rows_.back().sizes[kPiece] == 0)) return kSame;
-  const uint64_t hash =
-      text::low_bits(load8(piece.data()), 8 * std::min<size_t>(piece.size(), 7)) * 0x9e3779b97f4a7c15;
-  const uint16_t candidate = std::exchange(row_by_hash_[kPiece][hash >> 56], rows_.size());
+  // A digest is a hash already.
+  const auto hash =
+      static_cast<uint8_t>(kPiece == kDigests && !piece.empty() ? piece[0] : WordIndex::hash_of(piece));
+  const uint16_t candidate = std::exchange(row_by_hash_[kPiece][hash], rows_.size());
   if (take_from(1)) return kSame;
   if (take_from(static_cast<uint16_t>(rows_.size() - candidate))) return kLinked;
   row.starts[kPiece] = bytes_.size();

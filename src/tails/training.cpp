@@ -14,9 +14,11 @@ namespace tails {
 namespace {
 
 constexpr size_t kMostSampleBytes = 4 << 20;
+constexpr size_t kMostLines = 8192;
 constexpr size_t kMostLineBytes = 8 << 10;
 constexpr size_t kMostModelBytes = 256 << 10;
 constexpr size_t kMostFieldWords = 400;
+constexpr size_t kMostForms = 10;
 constexpr size_t kMostLeadBytes = 24;  // of a form
 
 struct Line {
@@ -108,6 +110,8 @@ std::string form_key(Form::Kind kind, std::string_view lead = {}, size_t variant
       lead);
 }
 
+bool is_url(const std::string& form) { return form[0] == Form::kUrl; }
+
 // The form of a number, digest or URL. Empty for other values.
 std::string classify(const Value& value) {
   const Padded text = value.text;
@@ -120,6 +124,8 @@ std::string classify(const Value& value) {
     if (value.line->digest.empty()) value.line->digest = bare;
     return form_key(Form::kDigest, text.substr(0, lead), i, bare.size());
   }
+  // File names may hold the host too, but not after a scheme.
+  if (text.substr(0, kMostLeadBytes).find("://") == Padded::npos) return "";
   const Surt& surt = value.line->head.surt;
   UrlRoom guess;
   surt.write_guess(guess.data());
@@ -129,54 +135,86 @@ std::string classify(const Value& value) {
   return start.size() < 4 || found == text.npos ? "" : form_key(Form::kUrl, text.substr(0, found));
 }
 
-// `most_bytes` is for the whole model.
-void choose_forms(Field& field, std::span<const Value> values, size_t most_bytes) {
+struct Census {
   Counts<std::string> forms;
-  Counts<std::string_view> words;
-  Counts<std::string_view> typed_words;
-  std::vector<NameSample> names;
+  Counts<std::string_view> typed_words;  // numbers and digests, by estimate
+  Counts<std::string_view> words;        // values with no such form
+  std::vector<NameSample> names;         // those of them that have digits
   size_t with_many_digits = 0;
-  for (const Value& value : values) {
-    const std::string form = classify(value);
+};
+
+Census take_census(std::span<const Value> values) {
+  Census census;
+  // Only very common numbers and digests become words, and a few lines show those.
+  const size_t stride = (values.size() / 1024) + 1;
+  for (size_t i = 0; i < values.size(); ++i) {
+    const Padded text = values[i].text;
+    const std::string form = classify(values[i]);
     if (!form.empty()) {
-      ++forms[form];
-      // Only very common ones become words, and a few lines show those.
-      if (form[0] != Form::kUrl && (&value - values.data()) % (values.size() / 1024 + 1) == 0)
-        typed_words[value.text] += values.size() / 1024 + 1;
-    } else if (value.text.size() <= kMostWordBytes) {
-      ++words[value.text];
-      const auto digits = std::ranges::count_if(value.text, [](char byte) { return is_digit(byte); });
-      if (digits > 0) names.push_back({value.text, value.line->head.stamp});
-      if (digits >= 5) ++with_many_digits;
+      ++census.forms[form];
+      if (!is_url(form) && i % stride == 0) census.typed_words[text] += stride;
+    } else if (text.size() <= kMostWordBytes) {
+      ++census.words[text];
+      const auto digits = std::ranges::count_if(text, [](char byte) { return is_digit(byte); });
+      if (digits > 0) census.names.push_back({text, values[i].line->head.stamp});
+      if (digits >= 5) ++census.with_many_digits;
     }
   }
-  std::vector<std::string> chosen = commonest(forms, 10, (values.size() / 1000) + 1);
-  const auto is_url = [](const std::string& form) { return form[0] == Form::kUrl; };
-  const bool has_urls = std::ranges::any_of(
-      chosen, [&](const std::string& form) { return is_url(form) && forms[form] > names.size() / 16; });
-  if (!has_urls &&
-      (with_many_digits > values.size() / 4 || (names.size() > values.size() / 2 && words.size() > 64))) {
-    field.names = train_names(names, most_bytes / 2);
-    forms[chosen.emplace_back(form_key(Form::kName))] = names.size();
-    for (const NameSample& name : names) words.erase(name.name);
+  return census;
+}
+
+std::vector<Word> choose_words(Census& census, size_t values, size_t most_bytes) {
+  constexpr size_t kMostTyped = 32;
+  const size_t least = census.typed_words.size() <= kMostTyped ? 3 : std::max<size_t>(values / 50, 8);
+  for (const std::string_view word : commonest(census.typed_words, kMostTyped, least))
+    census.words[word] = census.typed_words[word];
+  std::vector<Word> words;
+  size_t bytes = 0;
+  for (const std::string_view word : commonest(census.words, kMostFieldWords, 2)) {
+    bytes += word.size() + 2;
+    if (bytes > most_bytes && !words.empty()) break;
+    words.emplace_back(word);
   }
-  // A URL's form takes any value that has its lead.
-  if (has_urls && !std::ranges::count(chosen, form_key(Form::kUrl))) chosen.push_back(form_key(Form::kUrl));
+  return words;
+}
+
+// A sample of a few hosts lacks leads that others have. The empty lead fits any value.
+void add_usual_leads(std::span<const Value> values, std::vector<std::string>& forms) {
+  const auto some_host = [&](auto test) {
+    return std::ranges::any_of(values, test, [](const Value& value) { return value.line->head.surt.host; });
+  };
+  const bool has_surts =
+      some_host([](Padded host) { return !host.empty() && host.find('/') == Padded::npos; });
+  const bool keeps_www = some_host([](Padded host) { return host.ends_with(",www"); });
+  for (const std::string_view lead : {"", "http://", "https://", "http://www.", "https://www."}) {
+    const bool is_possible = lead.empty() || (has_surts && !(keeps_www && lead.ends_with("www.")));
+    if (is_possible && std::ranges::count(forms, form_key(Form::kUrl, lead)) == 0)
+      forms.push_back(form_key(Form::kUrl, lead));
+  }
+}
+
+// `most_bytes` is for the whole model.
+void choose_forms(Field& field, std::span<const Value> values, size_t most_bytes) {
+  Census census = take_census(values);
+  const size_t names = census.names.size();
+  std::vector<std::string> chosen = commonest(census.forms, kMostForms, (values.size() / 1000) + 1);
+  if (std::ranges::any_of(
+          chosen, [&](const std::string& form) { return is_url(form) && census.forms[form] > names / 16; })) {
+    add_usual_leads(values, chosen);
+  } else if (census.with_many_digits > values.size() / 4 ||
+             (names > values.size() / 2 && census.words.size() > 64)) {
+    field.names = train_names(census.names, most_bytes / 2);
+    chosen.push_back(form_key(Form::kName));
+    std::erase_if(census.words, [](const auto& word) { return std::ranges::any_of(word.first, is_digit); });
+  }
+  // A name fits nearly anything, and has no count, so it is tried after numbers and digests.
   std::ranges::sort(chosen, {}, [&](const std::string& form) {
-    return std::tuple(is_url(form) ? ~form.size() : 0, ~forms[form], form);
+    return std::tuple(is_url(form) ? ~form.size() : 0, ~census.forms[form], form);
   });
   for (const std::string& form : chosen)
     field.forms.push_back({static_cast<Form::Kind>(form[0]), static_cast<uint8_t>(form[1]),
                            static_cast<uint8_t>(form[2]), Word(form.substr(3))});
-
-  const size_t least = typed_words.size() <= 32 ? 3 : std::max<size_t>(values.size() / 50, 8);
-  for (const std::string_view word : commonest(typed_words, 32, least)) words[word] = typed_words[word];
-  size_t bytes = 0;
-  for (const std::string_view word : commonest(words, kMostFieldWords, 2)) {
-    bytes += word.size() + 2;
-    if (bytes > most_bytes / 8 && !field.words.empty()) break;
-    field.words.emplace_back(word);
-  }
+  field.words = choose_words(census, values.size(), most_bytes / 8);
 }
 
 bool follows_digest(std::span<const Value> values) {
@@ -201,6 +239,12 @@ bool fit_codes(Model& model, std::span<const Line> lines, size_t most_shapes) {
     packed.clear();
     ++shapes[tally_tail(model, line.key, line.head_bytes, values, packed)];
   }
+  uint64_t spelled_bytes = values.total(model.spelling.bytes);
+  for (const Field& field : model.fields) spelled_bytes += values.total(field.names.spelling.bytes);
+  // Later lines may have to spell what these did not.
+  for (size_t i = 0; i < lines.size(); i += (lines.size() / 8) + 1)
+    for (const uint8_t byte : lines[i].key.from(lines[i].head_bytes))
+      values.count(model.spelling.bytes, byte);
   for (Code* code : model.codes())
     if (code != &model.shape_code) values.fit(*code);
 
@@ -226,7 +270,7 @@ bool fit_codes(Model& model, std::span<const Line> lines, size_t most_shapes) {
   std::string column;
   writer.finish(column);
   for (Code* code : model.codes()) sizes.fit(*code);
-  return values.total(model.spelling.bytes) < column.size() / 2;
+  return spelled_bytes < column.size() / 2;
 }
 
 std::string train_model(std::span<Line> lines, size_t most_bytes) {
@@ -251,12 +295,13 @@ std::string train_model(std::span<Line> lines, size_t most_bytes) {
 std::string TailCode::train(std::span<const std::string_view> keys, size_t most_bytes) {
   size_t bytes = 0;
   for (const std::string_view key : keys) bytes += key.size() <= tails::kMostLineBytes ? key.size() : 0;
-  // A small model has little to learn.
-  const size_t stride =
-      (bytes / (std::clamp<size_t>(most_bytes, 2048, tails::kMostSampleBytes / 256) * 288)) + 1;
+  const size_t most_lines =
+      std::clamp<size_t>(most_bytes / 4, 1024, tails::kMostLines);  // a small model has little to learn
+  const size_t wanted = std::min(most_lines, tails::kMostSampleBytes * keys.size() / (bytes + 1));
   std::vector<std::string_view> sample;
   for (size_t i = 0; i < keys.size(); ++i) {
-    const bool is_chosen = (i * 0x9e3779b97f4a7c15 >> 32) * stride >> 32 == 0;  // evenly, but with no period
+    const bool is_chosen =
+        (i * 0x9e3779b97f4a7c15 >> 32) * keys.size() >> 32 < wanted;  // evenly, but with no period
     if (is_chosen && keys[i].size() <= tails::kMostLineBytes) sample.push_back(keys[i]);
   }
   std::ranges::sort(sample);

@@ -7,6 +7,8 @@
 namespace prefixsort::tails {
 namespace {
 
+static_assert(kMostUrlBytes >= 8 * kMostShortBytes, "a name fits the room of a URL");
+
 // For a shape that has no code.
 std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step, kMostShapeSteps>& steps) {
   size_t count = 0;
@@ -24,11 +26,13 @@ std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step
   Padded digests = pieces[kDigests];
   Reader names(pieces[kNames]);
   Reader text(pieces[kText]);
-  Reader numbers(pieces[kNumbers]);
+  std::array<char, kMostShortBytes + kPaddingBytes> with_zero;
+  *append(with_zero.data(), pieces[kNumbers]) = '\0';
+  Reader numbers(padded(with_zero.data(), pieces[kNumbers].size() + 1));
   std::array<Step, kMostShapeSteps> room;
-  const unsigned shape = text.take(model.shape_code);
+  const unsigned shape = numbers.take(model.shape_code);
   const std::span<const Step> steps = shape == 0
-                                          ? take_steps(model, text, room)
+                                          ? take_steps(model, numbers, room)
                                           : std::span(model.programs.data() + model.program_starts[shape - 1],
                                                       model.programs.data() + model.program_starts[shape]);
 
@@ -66,12 +70,12 @@ std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step
         out = model.urls.take(step.variant, head.surt, model.spelling, text, out);
         break;
       case Form::kName:
-        out = field.names.take(head.stamp, numbers, names, out);
+        out = field.names.take(step.variant, head.stamp, numbers, names, out);
     }
     key.end_at(out);
   }
   require(digests.empty() &&
-          static_cast<uint64_t>(names.bits_left() | text.bits_left() | numbers.bits_left()) < 8);
+          static_cast<uint64_t>(names.bits_left() | text.bits_left() | numbers.bits_left() >> 1) < 8);
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ constexpr size_t kMostWordBytes = 255;
 // It has the padding that one step of scan.h needs.
 class Word {
  public:
-  explicit Word(std::string_view text = {}) : bytes_(text), size_(text.size()) {
+  Word() : Word("") {}
+  explicit Word(std::string_view text) : bytes_(text), size_(text.size()) {
     bytes_.append(2 * kStride, '\0');
   }
   Padded view() const { return padded(bytes_.data(), size_); }
@@ -54,8 +55,9 @@ class WordIndex {
     const size_t kept = 8 * std::min<size_t>(size, 7);
     const char* const last = text.data() + size - (kept / 8);
     uint64_t hash = mix(text::low_bits(load8(text.data()), kept) + size, text::low_bits(load8(last), kept));
-    for (size_t at = 7; at + 24 < size; at += 16) hash += mix(load8(&text[at]) + at, load8(&text[at + 8]));
-    if (size >= kStride) hash += mix(load8(last - 16), load8(last - 8));
+#pragma nounroll
+    for (size_t at = 7; at + 7 < size; at += 16)
+      hash += mix(load8(&text[at]) + at, load8(&text[std::min(at + 8, size - 8)]));
     return hash;
   }
 
