@@ -5,9 +5,9 @@
 //             sized digit bits, sized lanes (the last segment's have no length)
 //   lanes     the field symbols and the spelling (automaton.cpp), then any copies' numbers (lanes.h)
 
+#include "base/borrowed.h"
 #include "base/cpu.h"
 #include "text/model.h"
-#include "text/workspace.h"
 
 namespace prefixsort::text {
 namespace {
@@ -66,7 +66,12 @@ class Output {
   std::span<char> room_;
 };
 
-size_t write_text(const Model& model, std::string_view raw, std::span<char> room, Workspace& space) {
+}  // namespace
+
+size_t pack_text(const Model& model, std::string_view raw, std::span<char> room) {
+  if (model.version4) return 0;
+  Borrowed<Workspace> borrowed;
+  Workspace& space = *borrowed;
   const Symbols& symbols = space.symbols;
   Output out(room);
   if (!model.phrases.empty()) {
@@ -87,14 +92,6 @@ size_t write_text(const Model& model, std::string_view raw, std::span<char> room
       return 0;
   }
   return room.size() - out.left_bytes();
-}
-
-}  // namespace
-
-size_t pack_text(const Model& model, std::string_view raw, std::span<char> room) {
-  if (model.version4) return 0;
-  return with_workspace<Workspace>(raw.size(),
-                                   [&](Workspace& space) { return write_text(model, raw, room, space); });
 }
 
 }  // namespace prefixsort::text

@@ -13,7 +13,7 @@ template <bool kHasCopies>
 class TextBuilder {
  public:
   [[gnu::always_inline]] TextBuilder(const Model& model, const Parts& parts, std::span<char> text,
-                                     std::span<Place> places, uint16_t* line_starts)
+                                     Place* places, uint16_t* line_starts)
       : model_(model),
         lexicon_(model.lexicon),
         parts_(parts),
@@ -51,7 +51,7 @@ class TextBuilder {
     return body_class;
   }
   [[gnu::always_inline]] bool is_full() const {
-    return at_ >= size_ || (kHasCopies && fields_ == places_.size());
+    return at_ >= size_ || (kHasCopies && fields_ == kMostSegmentFields);
   }
 
   // Returns the first symbol that is no word. Classes that the lexicon lacks give its first word.
@@ -129,8 +129,8 @@ class TextBuilder {
     const size_t remaining = line_size - column;
     const size_t given_count = take_number(kCountStream, context.within_line(lines_back, remaining));
     const size_t count = given_count == 0 ? remaining : given_count;
-    return count <= std::min(remaining, places_.size() - fields_) &&
-           copy_fields(places_.subspan(line_start + column, count));
+    return count <= std::min(remaining, kMostSegmentFields - fields_) &&
+           copy_fields({places_ + line_start + column, count});
   }
 
   [[gnu::always_inline]] bool copy_fields(std::span<const Place> sources) {
@@ -157,7 +157,7 @@ class TextBuilder {
   char* text_;
   size_t size_;
   const uint8_t* spelling_;
-  std::span<Place> places_;
+  Place* places_;
   uint16_t* line_starts_;
   size_t at_ = 0;
   size_t fields_ = 0;
@@ -166,14 +166,14 @@ class TextBuilder {
 };
 
 [[gnu::always_inline]] inline size_t build(const Model& model, const Parts& parts, std::span<char> text,
-                                           std::span<Place> places, uint16_t* line_starts) {
+                                           Place* places, uint16_t* line_starts) {
   return model.lexicon.has_copies ? TextBuilder<true>(model, parts, text, places, line_starts).build()
                                   : TextBuilder<false>(model, parts, text, places, line_starts).build();
 }
 
 }  // namespace
 
-size_t build_text(const Model& model, const Parts& parts, std::span<char> text, std::span<Place> places,
+size_t build_text(const Model& model, const Parts& parts, std::span<char> text, Place* places,
                   uint16_t* line_starts) {
   return run_fastest<build>(model, parts, text, places, line_starts);
 }

@@ -25,8 +25,8 @@ struct Place {
 };
 
 // Turns symbols into text, and returns its size, or 0 for damage. The last two are room for each field
-// that the segment may have, and for two more than there are symbols.
-size_t build_text(const Model& model, const Parts& parts, std::span<char> text, std::span<Place> places,
+// that a segment may have, and for two more than there are symbols.
+size_t build_text(const Model& model, const Parts& parts, std::span<char> text, Place* places,
                   uint16_t* line_starts);
 
 }  // namespace prefixsort::text

@@ -1,10 +1,10 @@
 // The reverse of pack.cpp and symbols.cpp. Each segment's bytes are first copied to a room that is so much
 // longer that the hot loops need hardly check where they read.
 
+#include "base/borrowed.h"
 #include "text/model.h"
 #include "text/prefetch.h"
 #include "text/text_builder.h"
-#include "text/workspace.h"
 
 namespace prefixsort::text {
 namespace {
@@ -57,14 +57,15 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text
   if (parts.numbers.at > parts.end) return 0;
   std::fill_n(spelling.data() + spelling.size(), 32, kEndOfWord);
   prefetch_table(model.lexicon.words, fields);
-  const size_t places = std::min(text.size(), kMostSegmentFields);  // no field is empty
   return build_text(model, parts, text.first(std::min(text.size(), kMostSegmentBytes)),
-                    {space.places.make(places), places}, space.line_starts.make(fields + 2));
+                    space.places.make(kMostSegmentFields + 1), space.line_starts.make(fields + 2));
 }
 
 // `room` is for the text and twice the phrases' slack.
-bool read_text(const Model& model, ByteReader packed, std::span<char> room, Workspace& space) {
+bool read_text(const Model& model, ByteReader packed, std::span<char> room) {
   static_assert(kTextSlackBytes <= Phrases::kSlackBytes);
+  Borrowed<Workspace> borrowed;
+  Workspace& space = *borrowed;
   const size_t size = room.size() - 2 * Phrases::kSlackBytes;
   const uint64_t short_bytes = model.phrases.empty() ? 0 : packed.varint();
   if (short_bytes > size) return false;
@@ -86,8 +87,7 @@ bool unpack_text(const Model& model, std::string_view packed, std::string& raw) 
   raw.resize(size + 2 * Phrases::kSlackBytes);
   bool is_whole = false;
   try {
-    is_whole = with_workspace<Workspace>(
-        size, [&](Workspace& space) { return read_text(model, ByteReader(packed), raw, space); });
+    is_whole = read_text(model, ByteReader(packed), raw);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is cut short
   }
   raw.resize(size);
