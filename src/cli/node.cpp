@@ -1,4 +1,5 @@
 #include "node/node.h"
+#include "format/block_index.h"
 
 #include <malloc.h>
 #include <unistd.h>
@@ -40,6 +41,7 @@ void prepare_process(const ClusterFile& cluster) {
   // NOLINTEND(concurrency-mt-unsafe)
   block_cache.keep_up_to(std::min<uint64_t>(cluster.memory_bytes / 40, 48 << 20));
   most_workspaces = codec_workspaces(cluster);
+  most_index_cache_bytes = cluster.memory_bytes / 64;
 }
 
 // Or a power cut soon after the folder was copied here would leave empty files, and a node that cannot start.

@@ -23,8 +23,9 @@ class DeltaMerge {
     return removed_keys;
   }
 
-  // Takes the same cursor each time.
-  [[gnu::always_inline]] bool next(Keys& whole, Entry& entry) {
+  // Takes the same cursor each time. After so many removed keys in a row it gives the last, with a count of
+  // 0.
+  [[gnu::always_inline]] bool next(Keys& whole, Entry& entry, uint64_t most_removed = UINT64_MAX) {
     while (merge_.next(whole, top_)) {
       uint64_t count = merge_.in_left() ? whole.entry().count : 0;
       if (merge_.in_right() || passed_ + count > untouched_) [[unlikely]] {
@@ -34,7 +35,7 @@ class DeltaMerge {
         passed_ += count;
       }
       lcp_.pass(merge_.lcp());
-      if (count == 0) continue;
+      if (count == 0 && --most_removed > 0) continue;
       entry = {merge_.key(), lcp_.take(), count};
       return true;
     }

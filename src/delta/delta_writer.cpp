@@ -1,29 +1,44 @@
 #include "delta/delta_writer.h"
 
+#include "delta/segment_seeker.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/recovery/parcel.h"
 
 namespace prefixsort {
+namespace {
 
-DeltaWriter::DeltaWriter(File out, const Segment& base, const Bounds& bounds, uint64_t ordinal)
-    : base_(base), file_(std::move(out), kDeltaOptions), ordinal_(ordinal) {
-  if (ordinal > 0) cut_below_ = bounds.from;
-  removed_.add(0, ordinal);
+uint64_t bytes_before(const Segment& segment, uint64_t ordinal) {
+  if (segment.has_positions()) return SegmentSeeker(segment).position_of(ordinal);
+  uint64_t bytes = 0;
+  for (SegmentCursor keys(segment); keys.next() && keys.ordinal() < ordinal;)
+    bytes += (keys.entry().key.size() + 1) * keys.entry().count;
+  return bytes;
 }
 
-void DeltaWriter::copy_parts(const KeyFile& segment) {
-  for (uint64_t record = 0; record < segment.records(Section::kParts); ++record)
-    file_.add_record(Section::kParts, segment.record(Section::kParts, record));
+}  // namespace
+
+DeltaWriter::DeltaWriter(File out, const Segment& base, const Bounds& bounds, uint64_t ordinal,
+                         uint64_t added_bytes)
+    : base_(base), file_(std::move(out), kDeltaOptions, base.model_for_new_layers(added_bytes)) {
+  if (ordinal == 0) return;
+  cut_below_ = bounds.from;
+  edits_.remove(ordinal, bytes_before(base, ordinal));
 }
 
 void DeltaWriter::finish(bool same_shape, pb::SegmentMetadata& metadata) {
   constexpr size_t kMostBoundBytes = 200;
-  removed_.add(ordinal_, base_.keys());
-  removed_.finish();
+  const EditSums& sums = edits_.sums();
+  const uint64_t cut_keys = base_.keys() - sums.parent_ordinal();
+  const uint64_t cut_bytes =
+      base_.metadata().kept().bytes() + added_bytes_ - sums.removed_bytes - metadata.kept().bytes();
+  if (sums.ordinal() != metadata.kept().keys() || (cut_keys == 0) != (cut_bytes == 0))
+    fail(Fault::kCorrupt, "a delta and its parents do not add up");
+  edits_.remove(cut_keys, cut_bytes);
+  edits_.finish();
   pb::Change& change = *metadata.mutable_change();
   change.set_from(std::string(cut_below_.substr(0, kMostBoundBytes)));
-  change.set_added_keys(added_keys_);
-  change.set_none(same_shape && added_keys_ == 0 && metadata.kept().keys() == base_.keys());
+  change.set_added_keys(sums.added);
+  change.set_none(same_shape && sums.added == 0 && metadata.kept().keys() == base_.keys());
   metadata.set_parent_digest(base_.metadata().kept().digest());
   finish_segment(file_, metadata);
 }
@@ -33,14 +48,14 @@ pb::SegmentMetadata write_as_delta(const Segment& whole, const Bounds& bounds, c
   constexpr uint64_t kKeysPerCheck = 1 << 14;
   SegmentCursor before(base, bounds);
   SegmentCursor after(whole);
-  DeltaWriter delta(std::move(out), base, bounds, before.ordinal());
+  DeltaWriter delta(std::move(out), base, bounds, before.ordinal(), whole.top().bytes() / 8);
   PairMerge merge;
   for (uint64_t step = 0; merge.next(before, after); ++step) {
     if (step % kKeysPerCheck == 0) check();
     delta.add(merge.key(), merge.lcp(), merge.in_left() ? before.entry().count : 0,
               merge.in_right() ? after.entry().count : 0);
   }
-  delta.copy_parts(whole.top());
+  copy_parts(whole.top(), delta.file());
   pb::SegmentMetadata metadata = whole.metadata();
   *metadata.mutable_parent() = update.base();
   delta.finish(update.same_shape(), metadata);

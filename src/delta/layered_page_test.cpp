@@ -28,17 +28,19 @@ class LayeredPageTest : public InputTest {
     std::string_view last;
     for (const auto& [key, count] : added)
       file.add({key, static_cast<uint32_t>(common_prefix(std::exchange(last, key), key)), count});
-    SpanWriter removed(file);
+    EditWriter edits(file);
     std::bernoulli_distribution goes(removed_share);
-    uint64_t ordinal = 0;
+    for (const auto& [key, count] : added) keys_.emplace(key, 0);
     for (auto& [key, count] : keys_) {
-      for (const uint64_t end = ordinal + count; ordinal < end; ++ordinal) {
-        if (!goes(random_)) continue;
-        removed.add(ordinal, ordinal + 1);
-        --count;
+      for (uint64_t left = count; left > 0; --left) {
+        const uint64_t gone = goes(random_) ? 1 : 0;
+        edits.keep(1 - gone);
+        edits.remove(gone, gone * (key.size() + 1));
+        count -= gone;
       }
+      if (added.contains(key)) edits.add(added.at(key));
     }
-    removed.finish();
+    edits.finish();
     std::erase_if(keys_, [](const auto& each) { return each.second == 0; });
     for (const auto& [key, count] : added) keys_[key] += count;
 

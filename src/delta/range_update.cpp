@@ -142,7 +142,10 @@ void RangeUpdate::join_fetched() {
   size_t lcp = 0;
   uint64_t count = 0;
   const auto write_last = [&] {
-    if (count > 0) KeyRecord{lcp, std::exchange(count, 0), last_added_.view().substr(lcp)}.write(added_);
+    if (count == 0) return;
+    ++added_entries_;
+    added_bytes_ += last_added_.view().size() - lcp;
+    KeyRecord{lcp, std::exchange(count, 0), last_added_.view().substr(lcp)}.write(added_);
   };
   for (SpillMerge merge(buffers, scratch_); merge.next();) {
     const Entry& entry = merge.entry();
@@ -164,12 +167,25 @@ bool RangeUpdate::leaves_base_as_it_is() const {
          (!options_.layout.unique() || base.distinct_keys() == base.kept().keys());
 }
 
+bool RangeUpdate::read_excerpt(const Removals* removals, Excerpt& excerpt) const {
+  constexpr uint64_t kSeeksPerPart = 16;
+  const pb::SegmentMetadata& base = base_.metadata();
+  if (counts_ || !dropped_.empty() || !kept_prefix_sum(base)) return false;
+  if (options_.layout.unique() && base.distinct_keys() != base.kept().keys()) return false;
+  const uint64_t most_seeks =
+      options_.keys_per_seek == 0 ? UINT64_MAX : base.distinct_keys() / options_.keys_per_seek;
+  return added_entries_ + (kSeeksPerPart * base.parts()) <= most_seeks && base_.has_positions() &&
+         excerpt.read(base_, added_, removals, options_.bounds.from, most_seeks, options_.check);
+}
+
 void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata) {
   added_.seal();
   std::optional<SegmentCursor> unread;
   const bool stays = same_shape && removals == nullptr && leaves_base_as_it_is();
-  if (!stays && !base_keys_) first_ordinal_ = unread.emplace(base_, options_.bounds).ordinal();
-  DeltaWriter delta(std::move(out), base_, options_.bounds, first_ordinal_);
+  Excerpt excerpt(scratch_);
+  const bool seeks = same_shape && !stays && read_excerpt(removals, excerpt);
+  if (!stays && !seeks && !base_keys_) first_ordinal_ = unread.emplace(base_, options_.bounds).ordinal();
+  DeltaWriter delta(std::move(out), base_, options_.bounds, first_ordinal_, added_bytes_);
   if (stays) {
     const pb::SegmentMetadata& base = base_.metadata();
     *metadata.mutable_read() = *metadata.mutable_kept() = base.kept();
@@ -178,8 +194,14 @@ void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb:
     metadata.set_distinct_keys(base.distinct_keys());
     metadata.set_prefix_sum(base.prefix_sum());
     metadata.set_parts(base.parts());
-    delta.keep_all();
-    delta.copy_parts(base_.top());
+    delta.keep(base_.keys());
+    copy_parts(base_.top(), delta.file());
+  } else if (seeks) {
+    Excerpt::Cursor base(excerpt, delta);
+    PartSeeker parts(base_, delta.file(), options_.layout.part_bytes());
+    apply(base, delta, removals, same_shape, metadata, &parts);
+    excerpt.extend_to_base(base_, metadata);
+    metadata.set_parts(parts.finish(metadata.kept()));
   } else if (unread && hasher_ && !dropped_.empty()) {
     DroppedKeysCursor base(*unread, dropped_, *hasher_);
     apply(base, delta, removals, same_shape, metadata);
@@ -194,7 +216,7 @@ void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb:
 
 template <typename Cursor>
 void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* removals, bool same_shape,
-                        pb::SegmentMetadata& metadata) {
+                        pb::SegmentMetadata& metadata, PartSeeker* parts) {
   constexpr uint64_t kKeysPerCheck = 1 << 14;
   const Bounds& bounds = options_.bounds;
   KeyRecordCursor added(added_);
@@ -205,7 +227,8 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
   std::optional<RemovalFilter> filter;
   if (removals != nullptr) filter.emplace(*removals, bounds.from);
 
-  RangeSummary summary(delta.file(), bounds, options_.layout);
+  RangeSummary summary = parts != nullptr ? RangeSummary(bounds, options_.layout.unique())
+                                          : RangeSummary(delta.file(), bounds, options_.layout);
   SkippingLcp summary_lcp;
   Totals left_out;
   PairMerge merge;
@@ -225,6 +248,7 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
       kept_digest += (kept - summed) * digest;
     }
     delta.add(merge.key(), merge.lcp(), held, kept);
+    if (kept != held && parts != nullptr) parts->add(delta.sums(), merge.key().size() + 1, held, kept);
   }
   summary.finish(metadata);
   metadata.mutable_read()->set_digest(read_digest);

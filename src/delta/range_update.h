@@ -5,6 +5,8 @@
 #include "base/keyed_hash.h"
 #include "delta/delta_writer.h"
 #include "delta/dropped_keys.h"
+#include "delta/excerpt.h"
+#include "delta/part_seeker.h"
 #include "delta/removals.h"
 #include "exchange/owner/owner_slice.h"
 #include "exchange/owner/slice_channel.h"
@@ -23,8 +25,9 @@ class RangeUpdate {
     size_t sources = 0;
     uint64_t shuffle_seed = 0;
     Connect connect;
-    std::function<void()> check;  // called often; may throw to stop
-    bool may_copy_base = true;    // not if very many updates run at once
+    std::function<void()> check;   // called often; may throw to stop
+    bool may_copy_base = true;     // not if very many updates run at once
+    uint64_t keys_per_seek = 100;  // a scan passes so many in the same time
   };
   RangeUpdate(const Segment& base, SpillBudget& budget, Options options);
 
@@ -35,17 +38,18 @@ class RangeUpdate {
   void compare(std::string_view secret, uint64_t memory_bytes);
 
   // Writes the delta, and completes `metadata`, which must name the parent. Removals apply to the base's
-  // keys. If the base has the `same_shape`, bounds and part size, and nothing can have changed, it is not
-  // even read.
+  // keys. If the base has the `same_shape`, bounds and part size, and few keys change, only their blocks are
+  // read.
   void write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata);
 
  private:
   void fetch_new_keys(SpillBuffer* dropped);
   void resolve_dropped();
   bool leaves_base_as_it_is() const;
+  bool read_excerpt(const Removals* removals, Excerpt& excerpt) const;
   template <typename Cursor>
   void apply(Cursor& base, DeltaWriter& delta, const Removals* removals, bool same_shape,
-             pb::SegmentMetadata& metadata);
+             pb::SegmentMetadata& metadata, PartSeeker* parts = nullptr);
   void join_fetched();
 
   const Segment& base_;
@@ -54,6 +58,8 @@ class RangeUpdate {
   std::vector<size_t> positions_;
   std::deque<OwnerSlice> fetched_;
   SpillBuffer added_{scratch_};  // all fetched keys, merged
+  uint64_t added_entries_ = 0;
+  uint64_t added_bytes_ = 0;  // front-coded
   // After `compare`: the base's keys within the bounds if memory has room, the ordinal of the first, and the
   // counts that have changed (see BaseMatcher::write_changes).
   std::optional<SpillBuffer> base_keys_;

@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
 #include "delta/base_matcher.h"
+#include "delta/merge_deltas.h"
 #include "delta/range_update.h"
 #include "delta/test_segment.h"
 #include "exchange/key_hasher.h"
+#include "format/reverse_cursor.h"
 
 namespace prefixsort {
 namespace {
@@ -32,9 +34,17 @@ class Nights {
     bool same_shape = false;
     uint64_t window_keys = 1 << 20;
     std::function<void(const TestChannel::Call&, pb::SliceReply&)> change_reply;
+    const Removals* removals = nullptr;
+    uint64_t part_bytes = uint64_t{1} << 50;
+    uint64_t keys_per_seek = 0;
   };
 
-  explicit Nights(const KeyCounts& keys) { write_segment(keys, files_.emplace_back(folder_.new_path())); }
+  explicit Nights(const KeyCounts& keys, std::shared_ptr<const KeyModel> model = KeyModel::none()) {
+    write_segment(keys, files_.emplace_back(folder_.new_path()), std::move(model));
+  }
+
+  const Path& path(size_t night) const { return files_.at(night); }
+  void roll_back() { files_.pop_back(); }
 
   Segment current() const {
     return {file_name(1, pb::KIND_SEGMENT, files_.size() - 1),
@@ -46,6 +56,7 @@ class Nights {
     TestExchange exchange(night.origins, seed);
     exchange.budget.merge_bytes = seed % 2 == 0 ? 4000 : UINT64_MAX;
     exchange.layout.set_unique(night.unique);
+    exchange.layout.set_part_bytes(night.part_bytes);
     exchange.options.bounds = night.bounds;
     exchange.options.secret = kSecret;
     uint64_t bytes = 0;
@@ -61,7 +72,7 @@ class Nights {
     const Segment base = current();
     RangeUpdate update(base, exchange.budget,
                        {night.bounds, exchange.layout, exchange.options.packing, night.origins.size(), seed,
-                        connect, [] {}});
+                        connect, [] {}, true, night.keys_per_seek});
     if (night.extends) {
       update.fetch_additions();
     } else {
@@ -70,7 +81,7 @@ class Nights {
     pb::SegmentMetadata metadata;
     *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, files_.size() - 1);
     const Path path = folder_.new_path();
-    update.write(File::create(path), nullptr, night.same_shape, metadata);
+    update.write(File::create(path), night.removals, night.same_shape, metadata);
     files_.push_back(path);
     return bytes;
   }
@@ -91,6 +102,29 @@ class Nights {
     files_.back() = path;
   }
 
+  // Merges so many deltas at the top, or all that there are.
+  void merge_current(size_t most) {
+    const Segment segment = current();
+    std::vector<const KeyFile*> deltas;
+    for (const Segment* layer = &segment; layer->parent() != nullptr && deltas.size() < most;
+         layer = layer->parent()) {
+      if (!has_full_edits(layer->top())) break;
+      deltas.insert(deltas.begin(), &layer->top());
+    }
+    if (!deltas.empty())
+      merge_deltas(deltas, File::create(files_.back() = folder_.new_path()), KeyModel::none(), [] {});
+  }
+
+  // Stores the top delta as release 0.7.0 would have.
+  void age_current() {
+    const Segment segment = current();
+    KeyFileWriter old(File::create(files_.back() = folder_.new_path()), {.block_bytes = 100});
+    for (KeyFileCursor keys(segment.top()); keys.next();) old.add(keys.entry());
+    if (segment.removes_keys())
+      old.add_record(Section::kOrder, SpanReader(segment.top(), 0).take_record(0, UINT64_MAX));
+    finish_segment(old, segment.metadata());
+  }
+
  private:
   TestFolder folder_;
   std::vector<Path> files_;
@@ -108,7 +142,11 @@ Origins deal(const KeyCounts& keys, std::mt19937_64& random) {
 void expect_every_way_to_read(const Segment& segment, const KeyCounts& keys, std::mt19937_64& random) {
   ASSERT_TRUE(keys_of(segment) == keys);
   EXPECT_EQ(segment.keys(), totals_of(keys).keys);
+  std::optional<SegmentSeeker> seeker;
+  if (segment.has_full_edits()) seeker.emplace(segment);
+  const bool has_positions = segment.has_positions();
   uint64_t ordinal = 0;
+  uint64_t bytes = 0;
   for (const auto& [key, count] : keys) {
     if (random() % 64 == 0) {
       EXPECT_EQ(SegmentCursor(segment, {key}).ordinal(), ordinal);
@@ -116,8 +154,23 @@ void expect_every_way_to_read(const Segment& segment, const KeyCounts& keys, std
       const Bounds bounds{key.substr(0, key.size() / 2), key};
       EXPECT_TRUE(keys_of(segment, bounds) == keys_within({keys}, bounds));
     }
+    if (seeker && random() % 8 == 0) {
+      const uint64_t repeat = random() % count;
+      ASSERT_EQ(seeker->key_at(ordinal + repeat), key);
+      ASSERT_EQ(seeker->ordinals_of(key).begin, ordinal);
+      ASSERT_EQ(seeker->ordinals_of(key).end, ordinal + count);
+      if (has_positions)
+        ASSERT_EQ(seeker->position_of(ordinal + repeat), bytes + (repeat * (key.size() + 1)));
+    }
     ordinal += count;
+    bytes += count * (key.size() + 1);
   }
+  ReverseCursor reverse(SegmentCursor(segment), 0, segment.keys());
+  for (auto at = keys.end(); at != keys.begin();) {
+    ASSERT_TRUE(reverse.next() && reverse.entry().key == (--at)->first);
+    ASSERT_EQ(reverse.entry().count, at->second);
+  }
+  ASSERT_FALSE(reverse.next());
 }
 
 TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
@@ -125,7 +178,7 @@ TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     KeyCounts keys = keys_within(awkward_origins(seed));
-    Nights nights(keys);
+    Nights nights(keys, seed % 3 == 0 ? nullptr : KeyModel::none());
     Bounds bounds;
     for (int number = 0; number < 6; ++number) {
       Nights::Night night{.extends = random() % 3 == 0, .unique = random() % 5 == 0};
@@ -145,6 +198,8 @@ TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
       const KeyCounts read = keys_within({input, night.extends ? keys : KeyCounts()}, bounds);
       keys = read;
       for (auto& [key, count] : keys) count = night.unique ? 1 : count;
+      if (seed % 4 == 1 && number % 3 == 0) nights.age_current();
+      if (seed % 2 == 1 && number % 3 == 2) nights.merge_current(3);
       if (random() % 4 == 0) nights.flatten_current();
       const Segment segment = nights.current();
       expect_every_way_to_read(segment, keys, random);
@@ -153,6 +208,102 @@ TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
       EXPECT_EQ(segment.metadata().prefix_sum(), prefix_sum(read, naive_prefixes(read)));
     }
   }
+}
+
+KeyCounts some_of(const std::vector<std::string>& keys, size_t most, std::mt19937_64& random) {
+  KeyCounts some;
+  for (size_t left = random() % (most + 1); left > 0; --left)
+    some[keys[random() % keys.size()]] += 1 + (random() % 5 / 4);
+  return some;
+}
+
+TEST(RangeUpdate, SeekingWritesTheVeryFileThatScanningDoes) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto pool = awkward_keys(seed, 4 << (seed % 10));
+    KeyCounts keys = some_of(pool, pool.size(), random);
+    if (seed % 4 == 0) keys[pool[0]] = 300;
+    Nights nights(keys);
+    for (int number = 0; number < (seed == 5 ? 200 : 8); ++number) {
+      const KeyCounts listed = some_of(pool, 8, random);
+      const KeyCounts prefixes = some_of(pool, random() % 2, random);
+      TestExchange lists({listed, prefixes}, seed);
+      Removals removals{.keys = std::move(lists.sources[0]), .hashes_matches = true};
+      if (number % 2 == 0) removals.prefixes = std::move(lists.sources[1]);
+      for (const auto& [prefix, count] : number % 2 == 0 ? KeyCounts() : prefixes)
+        removals.taken_down.prefixes.add(prefix, 1);
+      const KeyCounts input = some_of(pool, random() % 4 == 0 ? pool.size() / 4 : 6, random);
+      Nights::Night night{.origins = {input},
+                          .extends = true,
+                          .unique = seed % 3 == 0 || random() % 8 == 0,
+                          .bounds = {"", std::string(2000, '\xff')},
+                          .same_shape = true,
+                          .removals = input.empty() || random() % 2 == 0 ? &removals : nullptr,
+                          .part_bytes = uint64_t{1} << (random() % 18),
+                          .keys_per_seek = UINT64_MAX};
+      nights.run(night);
+      const std::string scanned = read_file(nights.path(number + 1));
+      nights.roll_back();
+      night.keys_per_seek = 0;
+      nights.run(night, random());
+      ASSERT_TRUE(read_file(nights.path(number + 1)) == scanned) << number;
+
+      keys = keys_within({keys, input});
+      std::erase_if(keys, [&](const auto& each) {
+        return night.removals != nullptr &&
+               (listed.contains(each.first) ||
+                (!prefixes.empty() && each.first.starts_with(prefixes.begin()->first)));
+      });
+      EXPECT_EQ(nights.current().metadata().prefix_sum(), prefix_sum(keys, naive_prefixes(keys)));
+      for (auto& [key, count] : keys) count = night.unique ? 1 : count;
+      if (random() % 3 == 0) nights.merge_current(2 + (random() % 6));
+      expect_every_way_to_read(nights.current(), keys, random);
+      ASSERT_EQ(to_totals(nights.current().metadata().kept()), totals_of(keys));
+    }
+  }
+}
+
+KeyCounts numbers(int count) {
+  KeyCounts keys;
+  for (int number = 0; number < count; ++number) keys[std::to_string(number)] = 1;
+  return keys;
+}
+
+TEST(RangeUpdate, DeltasOfManyRecordsMerge) {
+  std::mt19937_64 random(1);
+  KeyCounts keys = numbers(10'000);
+  Nights nights(keys);
+  for (int number = 0; number < 3; ++number) {
+    std::erase_if(keys = numbers(11'000), [&](const auto&) { return random() % 6 == 0; });
+    nights.store_as_delta(keys, {}, true);
+  }
+  expect_every_way_to_read(nights.current(), keys, random);
+  nights.merge_current(3);
+  EXPECT_GT(nights.current().top().records(Section::kOrder), 3);
+  EXPECT_EQ(nights.current().parent()->parent(), nullptr);
+  expect_every_way_to_read(nights.current(), keys, random);
+}
+
+TEST(RangeUpdate, ARemovedPrefixTakesAFewBytesAndIsNotReadAgain) {
+  KeyCounts keys = numbers(20'000);
+  Nights nights(keys);
+  Removals removals;
+  removals.taken_down.prefixes.add("1", 1);
+  nights.run(
+      {.origins = {{}}, .extends = true, .same_shape = true, .removals = &removals, .keys_per_seek = 32});
+  EXPECT_LT(nights.current().top().record(Section::kOrder, 0).size(), 20);
+
+  const File base = File::open_for_writing(nights.path(0));
+  base.write_at(base.size() / 4, "damage among the removed keys");
+  nights.run({.origins = {{{"55a", 1}}},
+              .extends = true,
+              .same_shape = true,
+              .removals = &removals,
+              .keys_per_seek = 32});
+  keys.erase(keys.find("1"), keys.find("2"));
+  keys["55a"] = 1;
+  EXPECT_TRUE(keys_of(nights.current()) == keys);
 }
 
 TEST(RangeUpdate, AWholeSegmentIsStoredAsItsDifference) {

@@ -13,6 +13,12 @@ RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
       taken_down_(removals.taken_down),
       hashes_matches_(removals.hashes_matches) {}
 
+std::optional<std::string_view> RemovalFilter::first_suspect(std::string_view least) {
+  const auto listed = listed_.first_suspect(least);
+  const auto hidden = taken_down_.first_suspect(least);
+  return listed && hidden ? std::min(listed, hidden) : std::max(listed, hidden);
+}
+
 bool RemovalFilter::removes(std::string_view key) {
   const std::optional<std::string_view> listed = listed_.seek(key);
   if (listed == key) {

@@ -25,6 +25,13 @@ class KeyMatcher {
     return has_key_ ? std::optional(keys_.entry().key) : std::nullopt;
   }
   bool matches(std::string_view key) { return has_prefix_of(key) || seek(key) == key; }
+  // No key from `least` up to this one matches, or is one of its keys cut at a CR.
+  std::optional<std::string_view> first_suspect(std::string_view least) {
+    if (has_prefix_of(least)) return least;
+    std::optional<std::string_view> key = seek(least);
+    if (key) key = key->substr(0, key->find('\r', std::min(least.size(), common_prefix(least, *key) + 1)));
+    return has_prefix_ && (!key || prefixes_.entry().key < *key) ? prefixes_.entry().key : key;
+  }
 
  private:
   Cursor keys_;
@@ -57,6 +64,8 @@ class RemovalFilter {
   RemovalFilter(const Removals& removals, const std::string& from);
 
   bool removes(std::string_view key);
+  // For keys from `least` up to this one, `removes` would say no and note nothing. Calls must ascend too.
+  std::optional<std::string_view> first_suspect(std::string_view least);
   const pb::Matches& matches() const { return matches_; }
 
  private:

@@ -1,7 +1,8 @@
 #include "delta/segment.h"
 
-#include <ranges>
+#include <numeric>
 
+#include "delta/segment_seeker.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/recovery/recovery_file.h"
 
@@ -16,8 +17,31 @@ Segment::Segment(const pb::FileName& name, const std::function<File(const pb::Fi
   if (metadata_.has_parent()) parent_ = std::make_unique<const Segment>(metadata_.parent(), open, vet);
 }
 
+bool Segment::has_full_edits() const {
+  return !parent_ || (prefixsort::has_full_edits(file_) && parent_->has_full_edits());
+}
+
+bool Segment::has_positions() const {
+  for (const Segment* layer = this; layer != nullptr; layer = layer->parent())
+    if (!layer->file_.is_indexed()) return false;
+  return has_full_edits();
+}
+
+std::shared_ptr<const KeyModel> Segment::model_for_new_layers(uint64_t bytes) const {
+  if (!bottom().is_indexed()) return nullptr;
+  // Each file holds its model, which saves about an eighth of those bytes more than a general codec does.
+  const auto& model = bottom().key_model();
+  return bytes / 8 >= model->stored().size() ? model : KeyModel::none();
+}
+
 uint64_t Segment::deltas_cursor_bytes() const {
   if (!parent_) return 0;
+  constexpr uint64_t kBlockAndIndexBytes = 64 << 10;
+  const uint64_t bytes = kBlockAndIndexBytes + parent_->deltas_cursor_bytes();
+  if (file_.is_indexed()) {  // a key is held stored, unpacked and put together
+    return bytes + (3 * file_.index().head().longest_key_bytes) +
+           std::min(file_.bytes(), StoredBlockCursor::kMostAheadBytes);
+  }
   // A long key starts a block, so no key is much longer than the longest first key.
   uint64_t key_bytes = 0;
   for (uint64_t block = 0; block < file_.blocks();) {
@@ -26,24 +50,29 @@ uint64_t Segment::deltas_cursor_bytes() const {
       ++block;
     }
   }
-  constexpr uint64_t kBlockAndIndexBytes = 64 << 10;
-  return key_bytes + kBlockAndIndexBytes + parent_->deltas_cursor_bytes();
+  return bytes + key_bytes;
 }
 
 std::string Segment::key_near(uint64_t ordinal) const {
+  if (ordinal < keys() && has_full_edits()) return std::string(SegmentSeeker(*this).key_at(ordinal));
   std::string best;
   for (const Segment* layer = this; layer != nullptr && ordinal > 0; layer = layer->parent()) {
-    const auto blocks = std::views::iota(uint64_t{0}, layer->file_.blocks());
-    const auto beyond = std::ranges::partition_point(blocks, [&](uint64_t block) {
-      return SegmentCursor(*this, {layer->file_.first_key(block)}).ordinal() <= ordinal;
-    });
-    if (beyond != blocks.begin()) best = std::max(best, layer->file_.first_key(*beyond - 1));
+    KeyFileCursor own(layer->file_);
+    const uint64_t block_keys = 1 + (layer->file_.keys() / (1 + (2 * layer->file_.blocks())));
+    for (uint64_t low = 0, high = layer->file_.keys(); high - low > block_keys;) {
+      const uint64_t middle = std::midpoint(low, high);
+      own.seek_ordinal(middle);
+      const std::string key(own.entry().key);
+      const bool is_past = SegmentCursor(*this, {key}).ordinal() > ordinal;
+      (is_past ? high : low) = middle;
+      if (!is_past) best = std::max(best, key);
+    }
   }
   return best;
 }
 
 SegmentCursor::SegmentCursor(const Segment& segment, const Bounds& bounds)
-    : whole_(open(segment, bounds.from)), to_(bounds.to), end_(segment.keys()) {}
+    : segment_(&segment), whole_(open(segment, bounds.from)), to_(bounds.to), end_(segment.keys()) {}
 
 SegmentCursor::OwnKeys SegmentCursor::open(const Segment& segment, const std::string& from) {
   OwnKeys own(segment.top(), from);
@@ -53,16 +82,62 @@ SegmentCursor::OwnKeys SegmentCursor::open(const Segment& segment, const std::st
     return own;
   }
   OwnKeys whole = open(*segment.parent(), std::max(from, segment.metadata().change().from()));
-  ordinal_ += start - deltas_.push(std::move(own), SpanReader(segment.top(), ordinal_), ordinal_);
+  SpanReader removed =
+      segment.removes_keys() ? SpanReader(segment.top(), ordinal_, &segment.edit_index()) : SpanReader();
+  ordinal_ += start - deltas_.push(std::move(own), std::move(removed), ordinal_);
   return whole;
 }
 
-bool SegmentCursor::next_of_deltas() { return deltas_.next(whole_, entry_); }
+bool SegmentCursor::next_of_deltas() {
+  constexpr uint64_t kMostRemoved = 512;
+  if (!deltas_.next(whole_, entry_, kMostRemoved)) return false;
+  return entry_.count > 0 || skip_removed();
+}
+
+// A look-up must not walk through a removed prefix of a million keys.
+bool SegmentCursor::skip_removed() {
+  size_t lcp = entry_.lcp;
+  const bool jumps = segment_->has_positions();
+  if (jumps) {
+    const std::string key = segment_->key_near(ordinal_);
+    lcp = std::min(lcp, common_prefix(entry_.key, key));
+    deltas_ = {};
+    whole_ = open(*segment_, key);
+  }
+  if (!deltas_.next(whole_, entry_)) return false;
+  entry_.lcp = jumps ? lcp : std::min<size_t>(lcp, entry_.lcp);
+  return true;
+}
+
+bool SegmentCursor::seek_ordinal(uint64_t ordinal) {
+  end_ = entry_.count = 0;
+  if (ordinal >= segment_->keys()) return false;
+  std::optional<KeyBound> to = std::exchange(to_, std::nullopt);
+  if (deltas_.has_deltas()) {
+    deltas_ = {};  // or there would be two of each layer's cursor
+    *this = SegmentCursor(*segment_, {segment_->key_near(ordinal)});
+    while (next() && ordinal_ + entry_.count <= ordinal) continue;
+    entry_.lcp = 0;
+  } else if (whole_.seek_ordinal(ordinal)) {
+    ordinal_ = whole_.ordinal();
+    entry_.count = whole_.entry().count;
+  }
+  to_ = std::move(to);
+  if (to_) to_->restart();
+  if (to_ && to_->is_reached_by(entry())) entry_.count = 0;
+  end_ = entry_.count > 0 ? segment_->keys() : 0;
+  return entry_.count > 0;
+}
+
+void copy_parts(const KeyFile& segment, KeyFileWriter& out) {
+  for (uint64_t record = 0; record < segment.records(Section::kParts); ++record)
+    out.add_record(Section::kParts, segment.record(Section::kParts, record));
+}
 
 void flatten(const Segment& segment, std::unique_ptr<Medium> out, const std::function<void()>& check) {
   constexpr uint64_t kKeysPerCheck = 4096;
-  // As a first night packs it, since every later night unpacks it twice.
-  KeyFileWriter whole(std::move(out), {.codec = Codec::kLight, .start_sync = true});
+  KeyFileWriter whole(std::move(out), {.codec = Codec::kLight, .start_sync = true},
+                      segment.model_for_new_layers());
   Totals totals;
   SegmentCursor keys(segment);
   for (uint64_t done = 0; keys.next(); ++done) {
@@ -72,8 +147,7 @@ void flatten(const Segment& segment, std::unique_ptr<Medium> out, const std::fun
   }
   pb::SegmentMetadata metadata = segment.metadata();
   if (totals != to_totals(metadata.kept())) fail(Fault::kCorrupt, "a delta and its parents do not add up");
-  for (uint64_t record = 0; record < segment.top().records(Section::kParts); ++record)
-    whole.add_record(Section::kParts, segment.top().record(Section::kParts, record));
+  copy_parts(segment.top(), whole);
   metadata.clear_parent();
   metadata.clear_parent_digest();
   finish_segment(whole, metadata);

@@ -10,8 +10,8 @@
 namespace prefixsort {
 
 // A range of one version, as a node holds it. A copy is either whole, or a *delta*: a key file whose metadata
-// names a parent segment, with the keys to add in its blocks and the keys to remove as spans
-// (removed_spans.h). The parent may be a delta too. Each of these files is a *layer*. All copies of a segment
+// names a parent segment, with the keys to add in its blocks and with edits
+// (edits.h). The parent may be a delta too. Each of these files is a *layer*. All copies of a segment
 // have the same keys at the same ordinals, whatever their layers.
 class Segment {
  public:
@@ -25,6 +25,13 @@ class Segment {
   const pb::SegmentMetadata& metadata() const { return metadata_; }
   const Segment* parent() const { return parent_.get(); }
   uint64_t keys() const { return parent_ ? metadata_.kept().keys() : file_.keys(); }
+  bool removes_keys() const { return parent_ && parent_->keys() + file_.keys() != keys(); }
+  EditIndex& edit_index() const { return edit_index_; }
+  // Whether that holds for all layers. Older ones can only be scanned, or searched by key.
+  bool has_full_edits() const;
+  bool has_positions() const;
+  // What to write a layer with whose keys take about so many bytes, front-coded.
+  std::shared_ptr<const KeyModel> model_for_new_layers(uint64_t bytes = UINT64_MAX) const;
 
   // About how much memory a cursor holds for the deltas: a block and a key of each.
   uint64_t deltas_cursor_bytes() const;
@@ -36,9 +43,11 @@ class Segment {
   KeyFile file_;
   pb::SegmentMetadata metadata_;
   std::unique_ptr<const Segment> parent_;
+  mutable EditIndex edit_index_;
 };
 
-// A cursor over a segment's keys within some bounds. The segment must outlive it.
+// A cursor over a segment's keys within some bounds. The segment must outlive it. A ReverseCursor turns it
+// round.
 class SegmentCursor {
  public:
   explicit SegmentCursor(const Segment& segment, const Bounds& bounds = {});
@@ -57,6 +66,9 @@ class SegmentCursor {
   const Entry& entry() const { return deltas_.has_deltas() ? entry_ : whole_.entry(); }
   // Of the entry's first repeat. Before the first entry and after the last, of the key that would come next.
   uint64_t ordinal() const { return ordinal_; }
+  // Moves either way, to the entry that has the ordinal among its repeats, whatever the lower bound. Its LCP
+  // is 0.
+  bool seek_ordinal(uint64_t ordinal);
 
  private:
   // Has moved to its first key already, to learn that key's ordinal.
@@ -66,6 +78,11 @@ class SegmentCursor {
         : keys_(file, from), found_(keys_.next()), start_(found_ ? keys_.ordinal() : file.keys()) {}
     [[gnu::always_inline]] bool next() { return std::exchange(started_, true) ? keys_.next() : found_; }
     const Entry& entry() const { return keys_.entry(); }
+    bool seek_ordinal(uint64_t ordinal) {
+      started_ = true;
+      return keys_.seek_ordinal(ordinal);
+    }
+    uint64_t ordinal() const { return keys_.ordinal(); }
     uint64_t start() const { return start_; }
 
    private:
@@ -83,7 +100,9 @@ class SegmentCursor {
     return true;
   }
   bool next_of_deltas();
+  [[gnu::noinline]] bool skip_removed();
 
+  const Segment* segment_;
   uint64_t ordinal_ = 0;
   DeltaMerge<OwnKeys> deltas_;
   OwnKeys whole_;
@@ -91,6 +110,8 @@ class SegmentCursor {
   Entry entry_{.count = 0};
   uint64_t end_;
 };
+
+void copy_parts(const KeyFile& segment, KeyFileWriter& out);
 
 // Writes the segment as one whole file, which has no order. `check` is called often, and may throw to stop.
 void flatten(const Segment& segment, std::unique_ptr<Medium> out, const std::function<void()>& check);

@@ -6,8 +6,10 @@
 namespace prefixsort {
 
 // A whole segment of one part, in small blocks.
-inline void write_segment(const KeyCounts& keys, const Path& path) {
-  KeyFileWriter file(File::create(path), {Codec::kFast, 512});
+inline void write_segment(const KeyCounts& keys, const Path& path,
+                          std::shared_ptr<const KeyModel> model = nullptr) {
+  KeyFileWriter file(File::create(path), {.codec = Codec::kFast, .block_bytes = 512, .tiny = true},
+                     std::move(model));
   const Bounds all;
   pb::Layout layout;
   layout.set_part_bytes(uint64_t{1} << 50);

@@ -156,7 +156,6 @@ bool StoredBlockCursor::seek_position(uint64_t position) {
 }
 
 std::string_view StoredBlockCursor::read() {
-  constexpr uint64_t kMostAheadBytes = 128 << 10;
   const RecordFile& file = index_->file();
   const uint64_t end = block_.offset + block_.bytes;
   if (block_.bytes > kMostBlockBytes || block_.offset > top_.offset || end > top_.offset)

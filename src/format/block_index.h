@@ -22,6 +22,7 @@ class BlockIndex {
     uint64_t text_bytes;
     uint64_t blocks;
     uint64_t digest;
+    uint64_t longest_key_bytes;
   };
   static uint64_t digest_with(std::string_view block, uint64_t digest);
 
@@ -49,6 +50,8 @@ class BlockIndex {
 // A cursor over the stored blocks of an index, which must outlive it. It starts before the first.
 class StoredBlockCursor {
  public:
+  static constexpr uint64_t kMostAheadBytes = 64 << 10;
+
   explicit StoredBlockCursor(const BlockIndex& index) : index_(&index) {}
 
   bool next();

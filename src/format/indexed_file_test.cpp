@@ -121,7 +121,7 @@ TEST(IndexedFile, ALookUpReadsABlockAndAScanReadsAhead) {
   const auto look_up = [&] { EXPECT_TRUE(KeyFileCursor(file, counts.lower_bound("5")->first).next()); };
   EXPECT_EQ(reads_of(look_up), 2U);
   EXPECT_EQ(reads_of(look_up), 1U);
-  EXPECT_LT(reads_of([&] { expect_entries(KeyFileCursor(file), counts); }), 10 + (stored.bytes.size() >> 16));
+  EXPECT_LT(reads_of([&] { expect_entries(KeyFileCursor(file), counts); }), 10 + (stored.bytes.size() >> 15));
   expect_seeks(file, counts, 2000);
 }
 

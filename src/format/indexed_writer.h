@@ -20,6 +20,7 @@ class IndexedWriter {
     block_.keys += entry.count;
     block_.text_bytes += (entry.key.size() + 1) * entry.count;
     front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
+    head_.longest_key_bytes = std::max(head_.longest_key_bytes, entry.key.size());
     builder_.add(entry);
   }
   void end_block(uint64_t offset, std::string& out);

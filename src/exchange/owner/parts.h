@@ -23,6 +23,12 @@ class PartCutter {
       add_across_parts(line_bytes, count);
     }
   }
+  // For a caller that finds the cuts itself.
+  void add_part(uint64_t keys, uint64_t bytes) {
+    keys_ = keys;
+    bytes_ = bytes;
+    end_part();
+  }
   // Returns the number of parts.
   uint64_t finish();
 

@@ -5,7 +5,10 @@ namespace prefixsort {
 void fail_on_order() { fail(Fault::kCorrupt, "a key came out of order or outside its range"); }
 
 RangeSummary::RangeSummary(KeyFileWriter& file, const Bounds& bounds, const pb::Layout& layout)
-    : from_(bounds.from), to_(bounds.to), unique_(layout.unique()), parts_(file, layout.part_bytes()) {}
+    : RangeSummary(bounds, layout.unique(), {file, layout.part_bytes()}) {}
+
+RangeSummary::RangeSummary(const Bounds& bounds, bool unique, PartCutter parts)
+    : from_(bounds.from), to_(bounds.to), unique_(unique), parts_(std::move(parts)) {}
 
 void RangeSummary::add_first(std::string_view key) {
   if (key < from_) fail_on_order();
@@ -27,6 +30,7 @@ void RangeSummary::finish(pb::SegmentMetadata& metadata) {
   *metadata.mutable_kept() = to_message(unique_ ? kept_ : read_);
   metadata.set_distinct_keys(distinct_keys_);
   metadata.set_prefix_sum(prefix_sum_);
+  if (unique_ && kept_.keys < read_.keys) metadata.set_kept_prefix_sum(kept_prefix_sum_);
 }
 
 void finish_segment(KeyFileWriter& file, const pb::SegmentMetadata& metadata) {

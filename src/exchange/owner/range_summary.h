@@ -14,6 +14,8 @@ class RangeSummary {
  public:
   // The sizes of the parts go to `file`. The bounds must outlive it.
   RangeSummary(KeyFileWriter& file, const Bounds& bounds, const pb::Layout& layout);
+  // By default it cuts no parts.
+  RangeSummary(const Bounds& bounds, bool unique, PartCutter parts = {[](const auto&) {}, UINT64_MAX});
 
   // Keys ascend strictly, with exact LCPs, and with their counts before -u. Without `kDigests`, the caller
   // must fill those in.
@@ -47,6 +49,7 @@ class RangeSummary {
     const size_t prefix = distinguishing_prefix(last_.length, last_.count, std::max(last_.lcp, next_lcp));
     if (first_prefix_ == SIZE_MAX) first_prefix_ = prefix;
     prefix_sum_ += prefix * last_.count;
+    if (unique_) kept_prefix_sum_ += distinguishing_prefix(last_.length, 1, std::max(last_.lcp, next_lcp));
     return prefix;
   }
 
@@ -58,6 +61,7 @@ class RangeSummary {
   Totals kept_;
   uint64_t distinct_keys_ = 0;
   uint64_t prefix_sum_ = 0;
+  uint64_t kept_prefix_sum_ = 0;
   Last last_;
   pb::EdgeKey first_;
   size_t first_prefix_ = SIZE_MAX;
