@@ -52,6 +52,7 @@ class Writer {
   Writer(char* out, Tally* tally) : start_(out), out_(out), tally_(tally) {}
 
   [[gnu::always_inline]] void put(uint64_t value, unsigned bits) {
+    invariant(bits <= 56, "one write holds its bits");
     out_.put(value, bits);
     bits_ += bits;
   }

@@ -5,6 +5,7 @@
 //
 // A packed tail is whole bytes that decode alone, given the head, so merges move it as it is. Equal keys
 // have equal packed tails. tail_column.h stores those of a block. See journal/packed-tails.md for why.
+// Models and packed tails are stored, so what reads them must never change; training may.
 
 #pragma once
 

@@ -209,6 +209,34 @@ TEST(TailCode, OddLinesAreLossless) {
   round_trip(mixed_code(), keys);
 }
 
+TEST(TailCode, LongWordsOfAnyCaseAreLossless) {
+  Maker maker(10);
+  Lines keys(5000);
+  for (std::string& key : keys) {
+    std::string path;
+    for (size_t words = 1 + maker.below(4); words > 0; --words)
+      path += "/" + maker.text(maker.below(4) == 0 ? "AB" : "abAB", maker.below(130));
+    std::string small = path;
+    for (char& byte : small) byte = static_cast<char>(std::tolower(byte));
+    key = fmt::format(R"(org,a){} 20250102030405 {{"url": "http://a.org{}"}})",
+                      maker.below(2) == 0 ? small : maker.damaged(small), path);
+  }
+  round_trip(mixed_code(), keys);
+}
+
+TEST(TailCode, NumbersOfAnySizeAreLossless) {
+  Maker maker(11);
+  Lines keys = maker.lines(kElevenColumns, 5000);
+  for (std::string& key : keys) {
+    const size_t start = key.rfind("- - ") + 4;
+    const auto number = [&] {
+      return maker.text(maker.below(2) == 0 ? "09" : "0123456789", maker.below(21));
+    };
+    key.replace(start, key.rfind(' ') - start, number() + " " + number());
+  }
+  round_trip(mixed_code(), keys);
+}
+
 TEST(TailCode, OddSamplesGiveSoundModels) {
   size_t models = 0;
   for (uint64_t seed = 0; seed < 30; ++seed) {

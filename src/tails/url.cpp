@@ -57,8 +57,8 @@ Writer put_cases(const UrlCode& code, Padded path, Writer out) {
       const unsigned found =
           kSmall + std::min<uint64_t>(pattern, capitals == word ? 2 : 3) + (pattern == 2 ? 1 : 0);
       const uint64_t mixed = found == kMixed ? UINT64_MAX : 0;
-      out.put(code.cases[std::exchange(last, found)], found, pattern & mixed,
-              (std::bit_width(word) - std::countr_zero(word)) & mixed);
+      out.put(code.cases[std::exchange(last, found)], found);
+      out.put(pattern & mixed, (std::bit_width(word) - std::countr_zero(word)) & mixed);
       letters ^= word;
     }
   }
