@@ -115,8 +115,11 @@ def test_a_list_as_an_editor_saves_it(s3):
     submit(cluster, "edited", "--shared-list", paths, "--shared", cluster.inputs / "c")
     assert cluster.run("cat", "edited").stdout == b"a*\nc\nobject\n"
     for line, reason in [("gone", "gone: No such file"), ("../x", "outside"), ("", "no file matches")]:
-        paths.write_text(f"{line}\n")
+        paths.write_text(f"c\n{line}\n" if line else "\n")
         assert reason in refusal(cluster, "--shared-list", paths)
+    minio.put("in/keys.txt", b"org,sealed)/\n")
+    said = refusal(cluster, "--shared-list", f"{ROOT}/keys.txt")
+    assert "keys.txt names no readable file" in said and "sealed" not in said
 
 
 def test_nothing_outside_the_roots_is_asked_for(s3, make_cluster):

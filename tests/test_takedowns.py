@@ -149,6 +149,11 @@ def test_no_route_tells_the_read_only_token_what_was_taken_down(nodes, name, tmp
         done = nodes.run("merge", name, "/dev/null", "--remove", tmp_path / "list", check=False)
         assert b"CR line ends" in done.stderr
         jobs.append(job_of(done))
+    for text in b"org,sealed)/2\n", b"org,sealed)/\0\n":
+        (mistaken := nodes.inputs / f"{name}.keys").write_bytes(text)
+        done = nodes.run("merge", name, "--shared-list", mistaken, "--patience=5s", check=False)
+        assert bytes(mistaken) in done.stderr
+        jobs.append(job_of(done))
     paths = ["/", *(path for path, operations in SPECIFICATION["paths"].items() if "get" in operations)]
     for target in {path.format(table=name, job=job, part=0) for path in paths for job in jobs}:
         query = "?url=sealed.org/*" * target.endswith("/cdx")

@@ -7,6 +7,7 @@
 
 #include "base/disk_call.h"
 #include "base/error.h"
+#include "base/log.h"
 #include "input/typed_list.h"
 
 namespace prefixsort {
@@ -31,12 +32,16 @@ void for_each_listed(const std::string& list, const Roots& roots, const GlobVisi
   const std::string base =
       is_s3_url(list) ? S3Url{S3Url::parse(list).bucket}.text() : list.substr(0, list.rfind('/') + 1);
   std::vector<std::string> urls;
+  bool has_found = false;
   const auto find_objects = [&] {
-    const std::string missing = for_each_named_object(std::exchange(urls, {}), roots, visit_object);
+    const std::string missing =
+        for_each_named_object(std::exchange(urls, {}), roots, [&](const S3Object& object) {
+          has_found = true;
+          visit_object(object);
+        });
     if (!missing.empty()) fail(Fault::kBadInput, "{}, which {} lists, does not exist", missing, list);
   };
-  for_each_typed_line(open_list(list, roots), [&](std::string_view name, uint64_t number) {
-    if (name.find_first_not_of(" \t") == std::string_view::npos) return;
+  const auto take = [&](std::string_view name, uint64_t number) {
     if (name.size() + base.size() >= PATH_MAX || name.find('\0') != std::string_view::npos)
       fail(Fault::kBadInput, "{} is not a list of paths: it has the line {:?}", list, name.substr(0, 100));
     const std::string path = (name.starts_with('/') || is_s3_url(name) ? "" : base) + std::string(name);
@@ -52,10 +57,27 @@ void for_each_listed(const std::string& list, const Roots& roots, const GlobVisi
     } catch (const Error& error) {
       fail(error.fault(), "{}, line {} ({:?}): {}", list, number, name, error.what());
     }
+    has_found = true;
     // So that "./a" and "a" are one file, as in patterns.
     visit_file(fmt::format("/{}", fmt::join(split_path(path), "/")), status);
+  };
+  // Until a file is found, the lines may be keys that are taken down. The read-only token sees a job's error.
+  const auto discreetly = [&](const auto& look_up) {
+    try {
+      look_up();
+    } catch (const Error& error) {
+      if (has_found) throw;
+      log("list_refused", "{}", error.what());
+      fail(error.fault(),
+           "a line of {} names no readable file under an input root; check that it is a list of paths; "
+           "`list_refused` in the nodes' logs has the line and the cause",
+           list);
+    }
+  };
+  for_each_typed_line(open_list(list, roots), [&](std::string_view name, uint64_t number) {
+    if (name.find_first_not_of(" \t") != std::string_view::npos) discreetly([&] { take(name, number); });
   });
-  find_objects();
+  discreetly(find_objects);
 }
 
 }  // namespace prefixsort
