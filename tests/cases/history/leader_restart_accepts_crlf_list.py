@@ -22,12 +22,15 @@ def show(control, lf=False, everyone=False):
     ranges = c.commit(*nightly, "--mirror", "never")["ranges"]
     c.write("night-2", new)
     leader = c.leader_number()
+    logged = [len(c.log(machine)) for machine in range(4)]
 
     c.slow_links("1mbit")
     job = c.detach(*nightly)
 
     def ranges_done():
-        return set(re.findall(rf"job {job}: range (\d+): changes", "".join(map(c.log, range(4)))))
+        """A range is ordered anew, not updated, if the leader has found its only holder too slow."""
+        tonight = "".join(c.log(machine)[start:] for machine, start in enumerate(logged))
+        return set(re.findall(r"range (\d+): (?:changes fetched|ordered) in", tonight))
 
     until(lambda: len(ranges_done()) >= ranges, "all ranges", 100)
     assert c.json("job", "status", job, "--json")["state"] == "running", "the job had already ended"
