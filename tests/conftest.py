@@ -5,6 +5,8 @@ import shutil
 import pytest
 from cluster_fixture import Cluster, Hosts
 
+pytest_plugins = ["ordering"]
+
 
 @pytest.fixture
 def tmp_path(tmp_path, request):

@@ -1,5 +1,6 @@
 """Runs one case inside its namespaces, and leaves the outcome in a file. `runner.py` starts this."""
 
+import contextlib
 import importlib
 import json
 import os
@@ -32,12 +33,22 @@ def outcome_of(name, control, variants):
         return "broken", repr(error)
 
 
+def cpu_seconds():
+    """Of all that the case has started. What ends with the namespace is counted to no parent."""
+    ticks = 0
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            fields = Path(f"/proc/{process}/stat").read_bytes().rpartition(b")")[2].split()
+            ticks += sum(map(int, fields[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 if __name__ == "__main__":
     # A handler for SIGINT also keeps children from inheriting a background job's habit of ignoring it.
     for number in (signal.SIGALRM, signal.SIGINT, signal.SIGTERM):
         signal.signal(number, give_up)
     signal.alarm(LIMIT_SECONDS)
     path, name, mode, *variants = sys.argv[1:]
-    Path(path).write_text(json.dumps(outcome_of(name, mode == "control", variants)))
+    Path(path).write_text(json.dumps([*outcome_of(name, mode == "control", variants), cpu_seconds()]))
     sys.stdout.flush()
     os._exit(0)  # waits for no thread. The kernel ends what the case has started.

@@ -1,17 +1,25 @@
 import os
+import shutil
+import tempfile
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from cases.runner import is_stress, longest_first, run_case
+from cases.runner import is_stress, run_case
 
 CORES = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
+
+
+def room_for_cases():
+    """On average a case takes a third of a core, and 0.7 GB of disk, most of which etcd sets aside."""
+    free_gib = shutil.disk_usage(tempfile.gettempdir()).free >> 30
+    return max(3, min(2 * CORES, free_gib - 8))
 
 
 def pytest_addoption(parser):
     parser.addoption("--control", action="store_true", help="leave each case's trigger out")
     parser.addoption("--variant", action="append", default=[], help="set this argument of the case's `show`")
-    parser.addoption("--at-once", type=int, default=max(3, CORES), help="how many cases run side by side")
+    parser.addoption("--at-once", type=int, default=room_for_cases(), help="how many cases run side by side")
 
 
 @pytest.fixture(scope="session")
@@ -22,8 +30,8 @@ def outcome_of(request):
         yield lambda name: run_case(name, control, variants)
         return
     chosen = [item for item in request.session.items if item.get_closest_marker("case")]
-    names = longest_first(item.callspec.params["name"] for item in chosen)
-    light, heavy = ThreadPoolExecutor(at_once), ThreadPoolExecutor(min(3, max(1, at_once // 8)))
+    names = [item.callspec.params["name"] for item in chosen]
+    light, heavy = ThreadPoolExecutor(at_once), ThreadPoolExecutor(max(1, min(at_once, CORES, 24) // 8))
     others = {name: light.submit(run_case, name, control, variants) for name in names if not is_stress(name)}
 
     def run_after_the_others(name):

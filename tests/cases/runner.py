@@ -23,6 +23,7 @@ class Outcome(NamedTuple):
     saw: str
     log: str
     seconds: float
+    cpu_seconds: float
     folder: Path
 
 
@@ -49,11 +50,6 @@ def mark_of(name):
     return Mark(issue, "can miss" in rest)
 
 
-def longest_first(names):
-    seconds = json.loads((HERE / "seconds.json").read_text())
-    return sorted(names, key=lambda name: -seconds.get(name, float("inf")))
-
-
 def run_case(name, control=False, variants=()):
     # Not under pytest's folder, which other accounts may not enter.
     folder = Path(tempfile.mkdtemp(prefix="case-")).resolve()
@@ -71,9 +67,9 @@ def run_case(name, control=False, variants=()):
         subprocess.call(
             command, cwd=folder, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
         )
-        verdict, saw = json.loads(result.read() or '["broken", "it left no verdict"]')
+        verdict, saw, cpu_seconds = json.loads(result.read() or '["broken", "it left no verdict", 0]')
         log.seek(0)
         text = log.read().decode(errors="replace")
     if verdict in ("held", "skipped") or verdict == "bug" and mark_of(name) and not control:
         shutil.rmtree(folder, ignore_errors=True)
-    return Outcome(verdict, saw, text, time.monotonic() - began, folder)
+    return Outcome(verdict, saw, text, time.monotonic() - began, cpu_seconds, folder)

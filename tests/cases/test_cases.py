@@ -28,7 +28,9 @@ def test_case(namespaces, outcome_of, request, name):
     if (mark := mark_of(name)) and not request.config.getoption("--control"):
         request.applymarker(pytest.mark.xfail(reason=mark.issue, raises=BugShowed, strict=not mark.can_miss))
     outcome = outcome_of(name)
-    print(f"{outcome.log}{outcome.verdict} after {outcome.seconds:.0f} s: {outcome.saw}")
+    request.node.user_properties.append(("seconds", outcome.seconds))
+    took = f"{outcome.seconds:.0f} s, with {outcome.cpu_seconds:.0f} s of CPU"
+    print(f"{outcome.log}{outcome.verdict} after {took}: {outcome.saw}")
     if outcome.verdict == "skipped":
         pytest.skip(outcome.saw)
     if outcome.verdict == "bug":
