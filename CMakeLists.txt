@@ -68,6 +68,7 @@ foreach(schema ${schemas})
     DEPENDS src/${schema})
   list(APPEND schema_sources ${stem}.cc)
 endforeach()
+add_custom_target(schemas DEPENDS ${schema_sources})
 
 # The status page is compiled in: each of its files becomes a string literal.
 file(GLOB web_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR}/src src/http/web/*)
