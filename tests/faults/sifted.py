@@ -209,8 +209,9 @@ def on_keys(shape: str, change: str, size: int = SIZE, threads: int = 1) -> Scen
 
     def play(bed: Testbed, client: Client) -> None:
         if threads > 1:
-            bed.kill(bed.nodes)
             bed.file.write_text(json.dumps(json.loads(bed.file.read_text()) | {"threads": threads}))
+            expect(client.run("sync", "cluster", "sync")["code"] == 0, "the edit was not sent")
+            bed.kill(bed.nodes)
             client.await_everyone()
         chain = SiftedChain(client, shape, size, change)
         for other in ("thinned", "rewritten", "swollen", "appended", "edited", "doubled", "dropped"):

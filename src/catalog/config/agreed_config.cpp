@@ -48,7 +48,7 @@ AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
   const pb::ConfigBundle first = choose_first();
   follow(first);
   remember(first);
-  if (!is_folder_read_only()) try_storing([&] { ConfigFolder(file_.path).cache(first); });
+  try_storing([&] { cache(first); });
 }
 
 pb::ConfigBundle AgreedConfig::choose_first() {
@@ -98,6 +98,12 @@ void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
   state_ = std::make_shared<const State>(std::move(next));
 }
 
+void AgreedConfig::cache(const pb::ConfigBundle& bundle) const {
+  if (is_folder_read_only()) return;
+  // A command or another node may use the same folder, and be ahead of this one.
+  if (ConfigFolder folder(file_.path); !replaces(folder.bundle(), bundle)) folder.cache(bundle);
+}
+
 void AgreedConfig::remember(const pb::ConfigBundle& bundle) {
   constexpr std::chrono::seconds kDiskPatience{2};
   invariant(is_intact(bundle), "only a whole bundle is remembered");
@@ -130,7 +136,7 @@ void AgreedConfig::take(const pb::ConfigBundle& bundle) {
   invariant(!file_.local, "a local cluster's nodes only read their folder");
   require_whole(bundle);
   try {
-    if (!is_folder_read_only()) ConfigFolder(file_.path).cache(bundle);
+    cache(bundle);
   } catch (const std::exception&) {
     follow(bundle);
     remember(bundle);

@@ -11,7 +11,7 @@ namespace prefixsort {
 
 // What a node runs: the last bundle that it has from the keepers, and a lease that shows it to be current.
 // An edit of the host's cluster file changes neither (journal/agreed-configuration.md). Thread-safe, and the
-// const methods never touch a disk.
+// public const methods never touch a disk.
 //
 // The nodes of a local cluster share one folder, so there the files themselves are the agreement.
 class AgreedConfig {
@@ -48,6 +48,7 @@ class AgreedConfig {
  private:
   pb::ConfigBundle choose_first();
   void follow(const pb::ConfigBundle& bundle);
+  void cache(const pb::ConfigBundle& bundle) const;
   void remember(const pb::ConfigBundle& bundle);
   bool is_folder_read_only() const { return secrets_ != file_.secrets; }
 
