@@ -31,10 +31,15 @@ uint64_t most_files(const ClusterFile& cluster) {
   return most_listed_files(cluster.nodes.size(), cluster.memory_bytes);
 }
 
+// By the leader's word, since this client's file may be out of date, or have an edit that was never sent.
+bool takes_data(const pb::StatusReply& status, NodeId node) {
+  return std::cmp_less(node, status.nodes_size()) && !status.nodes(static_cast<int>(node)).drained();
+}
+
 std::vector<NodeId> find_targets(const ClusterFile& cluster, const pb::StatusReply& status) {
   std::vector<NodeId> targets;
   for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
-    if (is_up(status, node) && !cluster.nodes[node].drained) targets.push_back(node);
+    if (is_up(status, node) && takes_data(status, node)) targets.push_back(node);
   }
   const auto is_apart = [&](NodeId node) {
     return cluster.nodes[node].machine != cluster.nodes[targets[0]].machine;
@@ -46,10 +51,10 @@ std::vector<NodeId> find_targets(const ClusterFile& cluster, const pb::StatusRep
   return targets;
 }
 
-std::vector<NodeId> undrained_nodes(const ClusterFile& cluster) {
+std::vector<NodeId> undrained_nodes(const ClusterFile& cluster, const pb::StatusReply& status) {
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
-    if (!cluster.nodes[node].drained) nodes.push_back(node);
+    if (takes_data(status, node)) nodes.push_back(node);
   }
   return nodes;
 }
@@ -151,7 +156,7 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
       pin_(client, job_),
       placement_(place_on(client, targets_)) {
   patience_ms_ = static_cast<int64_t>(spec_.patience_ms());
-  placement_.add_spares(undrained_nodes(client.cluster()));
+  placement_.add_spares(undrained_nodes(client.cluster(), status_));
   if (!spec_.removals_digest().empty() && !is_repeat()) store_removals(*removals, options);
 }
 
@@ -427,9 +432,7 @@ void Upload::hand_over(const std::function<pb::Shortfall()>& offer) {
           {.job = job_, .threads = kCopyThreads, .check = [this] { check(); }, .patience_ms = patience_ms_});
     }
     fail(Fault::kFailed,
-         "the input is not on two machines: nodes keep failing, or {} does not say that they are drained; "
-         "see `prefixsort cluster status`",
-         client_.cluster().path.string());
+         "the input is not on two machines: nodes keep failing; see `prefixsort cluster status`");
   });
 }
 

@@ -128,6 +128,7 @@ pb::StatusReply view_status(LeaderContext& context) {
       std::max(context.memory.least_memory_bytes(), least_memory_for_takedowns(context.records)));
   for (NodeId node = 0; node < context.world.nodes.size(); ++node) {
     if (!context.world.nodes[node].drained) continue;
+    status.mutable_nodes(static_cast<int>(node))->set_drained(true);
     status.mutable_nodes(static_cast<int>(node))
         ->set_unknown_files(std::ranges::count_if(context.files.files(node), [&](const auto& file) {
           return !context.records.jobs().contains(std::get<0>(file.first));
