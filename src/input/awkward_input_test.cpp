@@ -10,7 +10,6 @@
 namespace prefixsort {
 namespace {
 
-namespace fs = std::filesystem;
 using namespace std::string_literals;
 
 class AwkwardInputTest : public InputTest {

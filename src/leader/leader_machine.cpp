@@ -149,15 +149,22 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
   dispatch(request, call);
 }
 
+namespace {
+
+// For work that answers the call itself.
+void hand_over_or_refuse(Incoming& call, const auto& work) {
+  try {
+    work();
+  } catch (const Error& error) {
+    call.refuse(error);
+  }
+}
+
+}  // namespace
+
 void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
   const auto answer = [&](const auto& work) { answer_or_refuse(*call, work); };
-  const auto hand_over = [&](const auto& work) {
-    try {
-      work();
-    } catch (const Error& error) {
-      call->refuse(error);
-    }
-  };
+  const auto hand_over = [&](const auto& work) { hand_over_or_refuse(*call, work); };
   switch (request.body_case()) {
     case pb::Request::kGetStatus:
       return answer([&] { return view_status(context_); });

@@ -13,7 +13,7 @@ from cases.rig.hosts import HostCluster
 
 def count_answers(c, token, seconds, gap):
     """Of n3, to reads with this token."""
-    seen, end = collections.Counter(), time.time() + seconds
+    seen, end = collections.Counter[object](), time.time() + seconds
     while time.time() < end:
         seen[c.ask(3, "/v1/tables/index/keys", token=token, timeout=5)[0]] += 1
         time.sleep(gap)
