@@ -31,9 +31,9 @@ The same objects are linked twice: with static OpenSSL for the binary that is co
 the package. That costs one link, where a second build folder would cost a whole build. `dpkg-shlibdeps` writes the
 dependencies, since Debian 13 renamed the library's package.
 
-## Precompiled headers: not used
+## Precompiled headers
 
-One header with 16 standard headers, fmt and protobuf:
+They are [now used](quick-ci.md#compiling) where there is no ccache. The first try was one header with 16 standard headers, fmt and protobuf:
 
 | File | CPU seconds without | With |
 |---|---|---|
