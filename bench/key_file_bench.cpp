@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <random>
 
 #include "cpu_seconds.h"
@@ -30,6 +31,13 @@ double best_us(const std::function<void()>& work) {
 
 double per(auto amount, uint64_t count) { return static_cast<double>(amount) / static_cast<double>(count); }
 
+uint64_t bytes_read() {
+  std::string name;
+  uint64_t bytes = 0;
+  std::ifstream("/proc/self/io") >> name >> bytes;
+  return bytes;
+}
+
 void drain(auto keys) {
   while (keys.next()) continue;
 }
@@ -37,7 +45,7 @@ void drain(auto keys) {
 struct Bench {
   static constexpr uint64_t kLots = 333;
 
-  // Of the keys whose lot is in [begin, end).
+  // Of the keys whose lot is in [begin, end). Lot 5 is the middle key alone.
   File write(const std::string& name, uint64_t begin, uint64_t end,
              const std::shared_ptr<const KeyModel>& with, KeyFileOptions options = {}) const {
     KeyFileWriter file(File::create(folder / name), options, with);
@@ -46,7 +54,9 @@ struct Bench {
     SkippingLcp lcp;
     for (uint64_t number = 0; const Entry& each : keys) {
       lcp.pass(each.lcp);
-      if (const uint64_t lot = checksum(bytes_of(++number)) % kLots; lot < begin || lot >= end) continue;
+      const uint64_t drawn = checksum(bytes_of(++number)) % kLots;
+      const uint64_t lot = number == keys.size() / 2 ? 5 : drawn + (drawn == 5 ? 1 : 0);
+      if (lot < begin || lot >= end) continue;
       const Entry entry{each.key, lcp.take(), each.count};
       summary.add(entry);
       file.add(entry);
@@ -120,6 +130,10 @@ struct Bench {
     for (const uint64_t number : {2, 3, 4})
       fmt::print("on {} deltas: night {:.1f}, look-up {:.1f}\n", number - 1,
                  night_us(number, number, number + 1, 0), look_up_us(open(number - 1)));
+    const uint64_t bytes_before = bytes_read();
+    const double line_us = night_us(5, 5, 6, 0);
+    fmt::print("one line on 4 deltas: {:.0f} us, {} bytes read\n", line_us,
+               (bytes_read() - bytes_before) / 3);
     const Segment top = open(4);
     const std::array deltas = {&top.parent()->top(), &top.top()};
     const double us = best_us([&] { merge_deltas(deltas, File::create(folder / "merged"), model, [] {}); });

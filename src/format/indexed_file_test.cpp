@@ -56,7 +56,7 @@ KeyCounts numbers(size_t count, const std::string& prefix = "") {
 void expect_seeks(const KeyFile& file, const KeyCounts& counts, size_t seeks) {
   const std::vector<Entry> entries = entries_of(counts);
   std::vector<Totals> before(1);
-  for (const Entry& entry : entries) before.emplace_back(Totals(before.back())).add(entry.key, entry.count);
+  for (const Entry& entry : entries) before.emplace_back(before.back()).add(entry.key, entry.count);
   std::mt19937_64 random(seeks);
   KeyFileCursor cursor(file);
   while (seeks-- > 0) {
