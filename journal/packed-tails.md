@@ -26,14 +26,16 @@ are made-up fields around real URLs. The design knew their shapes, and its first
 |---|---|---|---|
 | `cdx` | 0.1435, 0.1434 | 0.1403, 0.1401 | 0.5 KB |
 | `captures` | 0.1030, 0.0929 | 0.0828, 0.0590 | 26 KB |
-| 1,814 real lines | 0.1870, 0.1712 | 0.1618, 0.1441 | 1 KB |
-| Like Common Crawl's | 0.0920, 0.0846 | 0.0780, 0.0720 | 9 KB |
-| Like pywb's | 0.1417, 0.1333 | 0.1153, 0.1079 | 1 KB |
+| 1,814 real lines | 0.1870, 0.1708 | 0.1618, 0.1436 | 1 KB |
+| Like Common Crawl's | 0.0920, 0.0847 | 0.0780, 0.0721 | 9 KB |
+| Like pywb's | 0.1417, 0.1334 | 0.1153, 0.1080 | 1 KB |
 | Like Heritrix's, 9 and 11 columns mixed | 0.1549, 0.1441 | 0.1229, 0.1141 | 2 KB |
 
+Those three shapes with other URLs and another seed, measured only at the end, won by 6 to 8%.
 A `cdx` tail holds 27.1 bytes of pure chance, and takes 27.9. Training takes 30 to 80 ms on 4 MB, and under 10 ms for a model of 2 KB.
 
 **A model of another archive is bad.** Trained on the real lines and used on the Heritrix ones, it took 0.36 N against the text model's 0.26, as every name is spelled.
+So is one of 300 lines from one collection of three: 0.30 against 0.24. The sample must be spread over the input.
 A model of the same crawler two years earlier took 0.13 against 0.16.
 
 ## Time
