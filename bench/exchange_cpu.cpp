@@ -102,9 +102,12 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
     RangePull pull(channel, budget, plan.packing, sources.size());
     pull.settle_order(bounds);
     const double settled_s = cpu_seconds() - channel.seconds;
-    RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0}, Codec::kLight);
-    SegmentWriter::Options options{
-        .bounds = bounds, .codec = segment_codec(plan.packing), .recovery = &recovery};
+    RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0},
+                            plan.packing.model_for_files());
+    SegmentWriter::Options options{.bounds = bounds,
+                                   .model = plan.packing.model_for_files(),
+                                   .codec = segment_codec(plan.packing),
+                                   .recovery = &recovery};
     options.layout.set_part_bytes(256 << 20);
     SegmentWriter writer(File::create(folder / "segment"), options);
     pull.merge(writer);

@@ -14,9 +14,7 @@
 #include <utility>
 
 #include "cpu_seconds.h"
-#include "format/text_model.h"
-#include "format/tight_block.h"
-#include "mirror/tight_copy.h"
+#include "exchange/planning/training.h"
 #include "sorter/line_scan.h"
 #include "strings/loser_tree.h"
 #include "strings/sort_keys.h"
@@ -57,23 +55,21 @@ class Passes {
         while (keys.next()) sink_ = keys.entry().lcp;
       });
     });
-    time("read a run, write a segment", [&] { write("segment", {Codec::kLight}, KeyFileCursor(run)); });
   }
 
-  void pack_and_mirror() {
-    const KeyFile segment(File::open(path("segment")));
-    std::string sample;
-    sample_segment(segment, kSampleBytes, sample);
+  void pack_and_store() {
+    SourceRuns runs;
+    const KeyFile& run = *runs.emplace_back(std::make_unique<KeyFile>(File::open(path("run"))));
+    pb::TrainModels request;
+    request.set_max_bytes(kSampleBytes / 32);
     std::string stored;
-    time("train a model", [&] { stored = TextModel::train(sample, kSampleBytes / 32); });
-    const TextModel model(stored);
-    const uint64_t packed_bytes = pack_text(segment, model);
-    time("encrypt the packed text", [&] { encrypt(packed_bytes); });
-    time("write a tight copy", [&] { write_tight_copy(segment, model, File::create(path("tight")), [] {}); });
+    time("train a model", [&] { stored = train_models(runs, request, kSampleBytes).key_model(); });
+    time("read a run, write a segment",
+         [&] { write("segment", {Codec::kLight}, KeyFileCursor(run), KeyModel::cached(stored)); });
+    const KeyFile segment(File::open(path("segment")));
+    time("encrypt a segment", [&] { encrypt(segment.bytes()); });
     time("read a segment", [&] { read_all(segment); });
-    time("read a tight copy", [&] { read_all(KeyFile(File::open(path("tight")))); });
-    for (const char* name : {"run", "segment", "tight"})
-      print_share(name, std::filesystem::file_size(path(name)));
+    for (const char* name : {"run", "segment"}) print_share(name, std::filesystem::file_size(path(name)));
     print_share("model", stored.size());
   }
 
@@ -108,8 +104,9 @@ class Passes {
     }
   }
 
-  void write(std::string_view name, KeyFileOptions options, auto keys) const {
-    KeyFileWriter out(File::create(path(name)), options);
+  void write(std::string_view name, KeyFileOptions options, auto keys,
+             std::shared_ptr<const KeyModel> model = nullptr) const {
+    KeyFileWriter out(File::create(path(name)), options, std::move(model));
     while (keys.next()) out.add(keys.entry());
     out.finish();
   }
@@ -136,24 +133,6 @@ class Passes {
       std::filesystem::remove(path("slice"));
     }
     return slices;
-  }
-
-  uint64_t pack_text(const KeyFile& segment, const TextModel& model) const {
-    std::vector<std::string> texts(segment.blocks());
-    std::vector<std::string> packed(texts.size());
-    std::string buffer;
-    for (size_t at = 0; at < texts.size(); ++at)
-      append_model_sample(segment.view_block(at, buffer), kMaxBlockBytes, texts[at]);
-    time("pack with the model", [&] {
-      for (size_t at = 0; at < texts.size(); ++at) pack(texts[at], Codec::kSmall, packed[at].erase(), &model);
-    });
-    time("unpack with the model", [&] {
-      for (const std::string& block : packed) unpack(block, kMaxBlockBytes, buffer, &model);
-    });
-    uint64_t bytes = 0;
-    for (const std::string& block : packed) bytes += block.size();
-    print_share("packed text", bytes);
-    return bytes;
   }
 
   static void encrypt(uint64_t bytes) {
@@ -189,6 +168,6 @@ int main(int count, char** words) {
   Passes passes(words[1], scratch, count == 4 ? words[3] : "");
   passes.read_and_sort();
   passes.merge_and_store();
-  passes.pack_and_mirror();
+  passes.pack_and_store();
   std::filesystem::remove_all(scratch);
 }

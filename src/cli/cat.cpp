@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "client/table_read.h"
+#include "sorter/machine.h"
 
 namespace prefixsort {
 namespace {
@@ -42,7 +43,7 @@ void define_cat(CLI::App& program) {
     keep_freed_memory();
     ClusterClient client(load_cluster());
     TableRead read(client, options->table, options->selection);
-    read.write_lines(write_to_output);
+    read.write_lines(write_to_output, usable_cores());
     // Nothing is buffered, and stopping the threads in turn would take a twentieth of a look-up.
     std::_Exit(0);
   });

@@ -41,6 +41,7 @@ void prepare_process(const ClusterFile& cluster) {
   // NOLINTEND(concurrency-mt-unsafe)
   block_cache.keep_up_to(std::min<uint64_t>(cluster.memory_bytes / 40, 48 << 20));
   most_workspaces = codec_workspaces(cluster);
+  most_idle_model_bytes = cluster.memory_bytes / 64;
   most_index_cache_bytes = cluster.memory_bytes / 64;
 }
 

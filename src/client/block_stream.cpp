@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/clock.h"
-#include "delta/layered_page.h"
 
 namespace prefixsort {
 namespace {
@@ -18,25 +17,10 @@ constexpr int64_t kSpreadRetryMs = 500;
 // A segment has answered while the spread copy was awaited.
 struct Overtaken : std::exception {};
 
-// Checks all blocks, and returns the last.
-std::string_view check_blocks(std::string_view blocks) {
-  for (size_t size = check_block(blocks); size < blocks.size(); size = check_block(blocks)) {
-    blocks.remove_prefix(size);
-  }
-  return blocks;
-}
-
 std::string key_after(std::string_view key) {
   std::string after(key.size() + 1, '\0');
   key.copy(after.data(), key.size());
   return after;
-}
-
-PageEnd end_of_block(std::string_view block) {
-  BlockCursor keys(block);
-  uint64_t ordinal = 0;
-  while (keys.next()) ordinal = keys.ordinal() + keys.entry().count;
-  return {ordinal, key_after(keys.entry().key)};
 }
 
 }  // namespace
@@ -62,6 +46,7 @@ void BlockStream::request() {
     read.set_key(place_.from);
     if (bounds().to && bounds().to->size() <= kMostHintBytes) read.set_to(*bounds().to);
   }
+  offered_ = table_.models().offer(read);
   call_.emplace(table_, slice().range, std::move(request), options_.only_holder);
 }
 
@@ -87,7 +72,7 @@ bool BlockStream::next(Batch& batch) {
   }
   ended_ = slice_ == options_.slices.size() || batch.reaches_bound;
   // A batch that a long key has swollen takes the room of the next one too.
-  const bool has_room = batch.blocks.size() < size_t{2} * table_.client().read_budget().batch_bytes;
+  const bool has_room = batch.page.size() < size_t{2} * table_.client().read_budget().batch_bytes;
   if (!ended_ && !spread_ && has_room) request();
   return true;
 }
@@ -100,23 +85,21 @@ bool BlockStream::poll_segments(int64_t wait_ms) {
   return call_->poll([this](std::string& reply) { accept(std::move(reply)); }, wait_ms);
 }
 
-void BlockStream::accept(std::string blocks) {
-  if (blocks.empty()) fail(Fault::kCorrupt, "its copy ends too early");
-  const std::string_view last = check_blocks(blocks);
-  const bool is_layered = is_layered_page(blocks);
-  PageEnd end = is_layered ? end_of_page(blocks) : end_of_block(last);
-  if (place_.ordinal && (first_ordinal_of(blocks) > slice().begin || end.ordinal <= slice().begin)) {
+void BlockStream::accept(std::string reply) {
+  if (reply.empty()) fail(Fault::kCorrupt, "its copy ends too early");
+  const Page page = Page::verified(reply);
+  if (place_.ordinal && (page.begin > slice().begin || page.end <= slice().begin))
     fail(Fault::kCorrupt, "it sent other keys than were asked for");
-  }
-  // A layered page that has the range's last key does not tell where that is.
-  const bool is_open_ended = is_layered && end.ordinal >= table_.whole(slice().range).end;
-  const bool reaches_bound = bounds().to && !is_open_ended && end.key > *bounds().to;
-  batch_ = {.blocks = std::move(blocks),
-            .slice = {slice().range, slice().begin, std::clamp(end.ordinal, slice().begin, slice().end)},
+  // A page that has the range's last key does not tell where that is.
+  const bool is_open_ended = page.end >= table_.whole(slice().range).end;
+  const bool reaches_bound = bounds().to && !is_open_ended && page.end_key >= *bounds().to;
+  batch_ = {.model = table_.models().take(page, offered_),
+            .slice = {slice().range, slice().begin, std::clamp(page.end, slice().begin, slice().end)},
             .from = place_.ordinal ? bounds().from : place_.from,
             .may_pass_bound = reaches_bound || (bounds().to && is_open_ended),
             .reaches_bound = reaches_bound};
-  place_ = {std::move(end.key), end.ordinal};
+  place_ = {std::string(page.end_key), page.end};
+  batch_.page = std::move(reply);
 }
 
 // True if there is a batch, from either copy.
@@ -150,23 +133,31 @@ void BlockStream::merge_batch() {
     spread_.emplace(
         table_, SpreadCursor::Options{wanted.range, {start.from, bounds().to}, [this] { race_segments(); }});
   }
-  BlockEncoder block(kFirstBatchBytes);
-  while (!block.is_full() && spread_->next()) block.add(spread_->entry());
+  PageWriter page;
+  page.start_layer(0);
+  uint64_t keys = 0;
+  size_t bytes = 0;
+  while (bytes < kFirstBatchBytes && spread_->next()) {
+    const Entry& entry = spread_->entry();
+    page.add(entry);
+    keys += entry.count;
+    bytes += entry.key.size() - entry.lcp + 2;
+  }
+  page.end_layer(0);
 
   const uint64_t base = start.ordinal.value_or(0);
-  const bool ended = !block.is_full();
+  const bool ended = bytes < kFirstBatchBytes;
   if (!ended) {
-    place_ = {key_after(spread_->entry().key),
-              start.ordinal ? std::optional(base + block.keys()) : std::nullopt};
-  } else if (start.ordinal && !spread_->ends_at_bound() && base + block.keys() < wanted.end) {
+    place_ = {key_after(spread_->entry().key), start.ordinal ? std::optional(base + keys) : std::nullopt};
+  } else if (start.ordinal && !spread_->ends_at_bound() && base + keys < wanted.end) {
     fail(Fault::kCorrupt, "the spread copy ends too early");
   } else {
     place_.ordinal = wanted.end;
   }
-  batch_ = {.slice = {wanted.range, wanted.begin - std::min(base, wanted.begin), wanted.end - base},
+  batch_ = {.page = page.finish(keys, {}),
+            .slice = {wanted.range, wanted.begin - std::min(base, wanted.begin), wanted.end - base},
             .from = bounds().from,
             .reaches_bound = ended && spread_->ends_at_bound()};
-  if (!block.is_empty()) block.finish_block(Codec::kNone, batch_.blocks);
 }
 
 }  // namespace prefixsort

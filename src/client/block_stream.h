@@ -12,11 +12,11 @@ struct ReadOptions {
   bool as_stored = false;        // with the keys that are taken down, which the caller must show to nobody
 };
 
-// Stored blocks or a layered page, which have passed their checksums. They may start before the wanted keys,
-// and end after them.
+// A page that has passed its checksum. It may start before the wanted keys, and end after them.
 struct Batch {
-  std::string blocks;
-  OrdinalSpan slice;  // the ordinals that are wanted, as the blocks count them
+  std::string page;
+  ReadModels::Model model = KeyModel::none();
+  OrdinalSpan slice;  // the ordinals that are wanted, as the page counts them
   std::string from;   // keys below this are not
   bool may_pass_bound = false;
   bool reaches_bound = false;  // so it is the last
@@ -44,7 +44,7 @@ class BlockStream {
   OrdinalSpan& slice() { return options_.slices[slice_]; }
   void request();
   bool poll_segments(int64_t wait_ms);
-  void accept(std::string blocks);
+  void accept(std::string reply);
   bool try_spread_copy();
   void race_segments();
   void merge_batch();
@@ -60,6 +60,7 @@ class BlockStream {
   int64_t last_wait_ms_ = 0;
   int64_t next_spread_ms_ = 0;
   std::optional<CopyCall> call_;
+  std::vector<ReadModels::Model> offered_;  // by that call
   std::optional<SpreadCursor> spread_;
 };
 

@@ -16,7 +16,7 @@ constexpr int64_t kRebuildLimitMs = 1'800'000;
 constexpr int64_t kLeastOverdueMs = 400;
 constexpr uint32_t kHedgeBytes = 64 << 10;
 
-// Holders are listed with the copy first that is cheapest to read, so a later one must be much quicker. One
+// The first holder is likelier to have the file in its cache, so a later one must be much quicker. One
 // that is untried gets its turn when the first keeps losing hedges or is slow in itself.
 bool is_worth_leaving(double delay, double later_delay) {
   constexpr double kQuickMsPerByte = 1e-4;
@@ -86,7 +86,7 @@ void CopyCall::ask(NodeId holder) {
   } else {
     aim(*request_.mutable_read_parts());
   }
-  // A hedge usually goes to a tight copy, which is dear to read, and usually loses.
+  // A hedge usually loses.
   if (!asked_ms_.empty() && request_.has_read_blocks())
     request_.mutable_read_blocks()->set_max_bytes(std::min(request_.read_blocks().max_bytes(), kHedgeBytes));
   asked_ms_[holder] = steady_ms();

@@ -1,7 +1,7 @@
 #include "client/export_table.h"
 
 #include "client/descriptors.h"
-#include "client/table_cursor.h"
+#include "client/read_lines.h"
 #include "export/export_folder.h"
 #include "sorter/crew.h"
 
@@ -24,20 +24,23 @@ std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count) 
 }
 
 Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
-                  const std::function<void(uint64_t)>& advance) {
-  TableCursor cursor(table, {.slices = slices});
-  Totals totals;
-  uint64_t reported_bytes = 0;
-  while (cursor.next()) {
-    writer.add(cursor.entry().key, cursor.entry().count);
-    totals.add(cursor.entry().key, cursor.entry().count);
-    if (totals.bytes - reported_bytes < kProgressEveryBytes) continue;
-    advance(totals.bytes - reported_bytes);
-    reported_bytes = totals.bytes;
-  }
-  advance(totals.bytes - reported_bytes);
+                  const std::function<void(uint64_t)>& advance, size_t threads) {
+  uint64_t bytes = 0;
+  bool owes_line_end = false;
+  const auto write = [&](std::string_view lines) {
+    bytes += lines.size();
+    for (size_t at = owes_line_end ? 1 : 0; at < lines.size();) {
+      const size_t end = std::min(lines.find('\n', at), lines.size());
+      writer.add(lines.substr(at, end - at), 1);
+      at = end + 1;
+    }
+    owes_line_end = !lines.ends_with('\n');
+    if (bytes >= kProgressEveryBytes) advance(std::exchange(bytes, 0));
+  };
+  const Totals totals = read_lines(table, {.slices = slices}, write, threads);
+  advance(bytes);
   writer.finish();
-  return totals += cursor.hidden();
+  return totals;
 }
 
 void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table) {
@@ -59,7 +62,8 @@ Exported export_table(OpenTable& table, const ExportOptions& options) {
     options.progress(done_bytes += bytes);
   };
   crew.share(parts.size(), export_threads(), [&](size_t number) {
-    written[number] = write_part(table, parts[number], *folder.open_part(number), advance);
+    written[number] =
+        write_part(table, parts[number], *folder.open_part(number), advance, export_threads() / parts.size());
   });
   check_totals(written, table.summary());
   folder.publish();

@@ -26,7 +26,7 @@ Exported export_table(OpenTable& table, const ExportOptions& options);
 std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count);
 // The totals include the keys that are taken down.
 Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
-                  const std::function<void(uint64_t)>& advance);
+                  const std::function<void(uint64_t)>& advance, size_t threads = 1);
 void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table);
 
 }  // namespace prefixsort

@@ -6,6 +6,7 @@
 
 #include "client/cluster_client.h"
 #include "client/key_bounds.h"
+#include "client/read_models.h"
 #include "client/taken_down.h"
 
 namespace prefixsort {
@@ -62,6 +63,8 @@ class OpenTable {
   double delay_of(NodeId node) const;
   void record_delay(NodeId node, double ms_per_byte);
 
+  ReadModels& models() { return models_; }
+
   // Held while a range is read only to find its parts, so that a listing takes the memory of one read.
   std::mutex& cutting() { return cutting_; }
 
@@ -70,6 +73,7 @@ class OpenTable {
 
   ClusterClient& client_;
   ReadWatcher watcher_;
+  ReadModels models_{client_.read_budget().models};
   mutable std::mutex mutex_;
   std::mutex cutting_;
   pb::TableView view_;

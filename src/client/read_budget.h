@@ -10,6 +10,7 @@ namespace prefixsort {
 // The memory that a client's reads may take. The defaults are for a process that does nothing else.
 struct ReadBudget {
   uint32_t batch_bytes = 2 << 20;                       // of stored blocks, for each read
+  size_t models = 64;                                   // for each open table, at 1 to 3 MB each
   std::atomic<int64_t> merge_bytes = int64_t{1} << 60;  // still free, for all merges of spread copies
 };
 

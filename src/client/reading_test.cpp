@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "client/table_read.h"
+#include "client/test_pages.h"
 #include "client/verify.h"
 #include "input/test_support.h"
 #include "net/test_nodes.h"
@@ -53,11 +54,13 @@ class ReadingTest : public InputTest {
   void store(NodeId holder, const Keys& keys) {
     const std::lock_guard lock(mutex_);
     copies_[holder].blocks.clear();
-    BlockEncoder encoder(1024);
-    for (size_t at = 0; at < keys.size(); ++at) {
-      encoder.add({keys[at].first, 0, keys[at].second});
+    uint64_t ordinal = 0;
+    for (size_t at = 0, first = 0; at < keys.size(); ++at) {
       if (at % (holder + 2) != 1 && at + 1 < keys.size()) continue;
-      encoder.finish_block(Codec::kBalanced, copies_[holder].blocks.emplace_back());
+      ordinal = Page(copies_[holder].blocks.emplace_back(
+                         page_of(std::span(keys).subspan(first, at + 1 - first), ordinal)))
+                    .end;
+      first = at + 1;
     }
   }
 
@@ -67,10 +70,10 @@ class ReadingTest : public InputTest {
     copies_[holder].good_replies = good_replies;
   }
 
-  std::string read() {
+  std::string read(size_t threads = 1) {
     ClusterClient client(cluster_);
     std::string text;
-    TableRead(client, "t", {}).write_lines([&](std::string_view lines) { text += lines; });
+    TableRead(client, "t", {}).write_lines([&](std::string_view lines) { text += lines; }, threads);
     return text;
   }
 
@@ -100,7 +103,9 @@ class ReadingTest : public InputTest {
     const Manner manner = copy.good_replies > 0 ? Manner::kGood : copy.manner;
     if (copy.good_replies > 0) --copy.good_replies;
     if (manner == Manner::kSilent) return unanswered_.push_back(call);
-    auto block = std::ranges::upper_bound(copy.blocks, ordinal, {}, first_ordinal_of) - 1;
+    auto block = std::ranges::upper_bound(copy.blocks, ordinal, {},
+                                          [](const auto& page) { return Page(page).begin; }) -
+                 1;
     if (manner == Manner::kSkipsBlocks && block + 1 != copy.blocks.end()) ++block;
     std::string reply = manner == Manner::kEndsEarly ? "" : *block;
     if (manner == Manner::kFlipsBits) reply.back() ^= 1;
@@ -136,6 +141,8 @@ TEST_F(ReadingTest, GoesOnAtTheOtherCopy) {
     for (size_t good_replies = 0; good_replies < 4; ++good_replies) {
       misbehave(1, manner, good_replies);
       EXPECT_EQ(read(), as_lines(some_keys()));
+      misbehave(1, manner, 4 + good_replies);
+      EXPECT_EQ(read(4), as_lines(some_keys()));
     }
   }
 }
@@ -149,6 +156,7 @@ TEST_F(ReadingTest, WellFormedButWrongKeysFailTheDigest) {
   EXPECT_NE(damage().find("on n2: the keys of part 0"), std::string::npos);
   store(1, keys);
   EXPECT_THROW(read(), Error);
+  EXPECT_THROW(read(4), Error);
 }
 
 TEST_F(ReadingTest, VerifyFindsTheRightKeysInTheWrongOrder) {

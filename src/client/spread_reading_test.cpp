@@ -5,6 +5,7 @@
 #include <random>
 
 #include "client/table_read.h"
+#include "client/test_pages.h"
 #include "input/test_support.h"
 #include "net/test_nodes.h"
 #include "protocol/ids.h"
@@ -129,14 +130,12 @@ class SpreadReadingTest : public InputTest {
   std::string read_block(const pb::ReadBlocks& request) {
     if (first_-- <= 0 && second_ > 0) fail(Fault::kMissing, "the segment is gone");
     std::string reply;
-    BlockEncoder block(1 << 20);
-    for (auto at = all_.cbegin(); at != all_.end();) {
-      if (!reply.empty() &&
-          (request.has_key() ? at->first > request.key() : block.keys() > request.ordinal()))
+    uint64_t ordinal = 0;
+    for (auto at = all_.cbegin(); at != all_.end(); ordinal = Page(reply).end) {
+      if (!reply.empty() && (request.has_key() ? at->first > request.key() : ordinal > request.ordinal()))
         break;
-      for (size_t keys = 0; keys < kKeysPerBlock && at != all_.end(); ++keys) add(block, all_, at++);
-      reply.clear();
-      block.finish_block(Codec::kFast, reply);
+      const auto first = std::exchange(at, std::ranges::next(at, kKeysPerBlock, all_.cend()));
+      reply = page_of(std::ranges::subrange(first, at), ordinal);
     }
     return reply;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/table_cursor.h"
+#include "client/read_lines.h"
 #include "client/tables.h"
 
 namespace prefixsort {
@@ -13,7 +13,7 @@ struct Selection {
   uint64_t limit = UINT64_MAX;  // only the first so many
 };
 
-// An open table, and a cursor over the selected keys.
+// An open table, and a selection of its keys.
 class TableRead {
  public:
   TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
@@ -22,14 +22,16 @@ class TableRead {
   const pb::TableSummary& summary() const { return table_.summary(); }
   // Of the part, or else of the table.
   uint64_t most_bytes() const { return part_ ? part_->bytes : summary().totals().bytes(); }
-  // Hands over the keys as lines, in small pieces however long a key is and however often it repeats.
-  void write_lines(const std::function<void(std::string_view)>& write);
+  // See `read_lines`.
+  void write_lines(const WriteLines& write, size_t threads = 1) {
+    read_lines(table_, options_, write, threads, limit_);
+  }
 
  private:
   OpenTable table_;
   std::optional<Part> part_;
-  TableCursor cursor_;
-  uint64_t lines_left_;
+  ReadOptions options_;
+  uint64_t limit_;
 };
 
 }  // namespace prefixsort

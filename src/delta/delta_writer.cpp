@@ -2,7 +2,6 @@
 
 #include "delta/segment_seeker.h"
 #include "exchange/owner/range_summary.h"
-#include "exchange/recovery/parcel.h"
 
 namespace prefixsort {
 namespace {
@@ -19,7 +18,7 @@ uint64_t bytes_before(const Segment& segment, uint64_t ordinal) {
 
 DeltaWriter::DeltaWriter(File out, const Segment& base, const Bounds& bounds, uint64_t ordinal,
                          uint64_t added_bytes)
-    : base_(base), file_(std::move(out), kDeltaOptions, base.model_for_new_layers(added_bytes)) {
+    : base_(base), file_(std::move(out), {}, base.model_for_new_layers(added_bytes)) {
   if (ordinal == 0) return;
   cut_below_ = bounds.from;
   edits_.remove(ordinal, bytes_before(base, ordinal));

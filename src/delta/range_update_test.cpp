@@ -98,7 +98,7 @@ class Nights {
 
   void flatten_current() {
     const Path path = folder_.new_path();
-    flatten(current(), File::create(path), [] {});
+    flatten(current(), KeyModel::none(), medium_of(File::create(path)), [] {});
     files_.back() = path;
   }
 

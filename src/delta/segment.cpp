@@ -28,7 +28,6 @@ bool Segment::has_positions() const {
 }
 
 std::shared_ptr<const KeyModel> Segment::model_for_new_layers(uint64_t bytes) const {
-  if (!bottom().is_indexed()) return nullptr;
   // Each file holds its model, which saves about an eighth of those bytes more than a general codec does.
   const auto& model = bottom().key_model();
   return bytes / 8 >= model->stored().size() ? model : KeyModel::none();
@@ -134,10 +133,10 @@ void copy_parts(const KeyFile& segment, KeyFileWriter& out) {
     out.add_record(Section::kParts, segment.record(Section::kParts, record));
 }
 
-void flatten(const Segment& segment, std::unique_ptr<Medium> out, const std::function<void()>& check) {
+void flatten(const Segment& segment, std::shared_ptr<const KeyModel> model, std::unique_ptr<Medium> out,
+             const std::function<void()>& check) {
   constexpr uint64_t kKeysPerCheck = 4096;
-  KeyFileWriter whole(std::move(out), {.codec = Codec::kLight, .start_sync = true},
-                      segment.model_for_new_layers());
+  KeyFileWriter whole(std::move(out), {.codec = Codec::kLight, .start_sync = true}, std::move(model));
   Totals totals;
   SegmentCursor keys(segment);
   for (uint64_t done = 0; keys.next(); ++done) {

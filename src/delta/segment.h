@@ -31,7 +31,7 @@ class Segment {
   bool has_full_edits() const;
   bool has_positions() const;
   // What to write a layer with whose keys take about so many bytes, front-coded.
-  std::shared_ptr<const KeyModel> model_for_new_layers(uint64_t bytes = UINT64_MAX) const;
+  std::shared_ptr<const KeyModel> model_for_new_layers(uint64_t bytes) const;
 
   // About how much memory a cursor holds for the deltas: a block and a key of each.
   uint64_t deltas_cursor_bytes() const;
@@ -114,9 +114,7 @@ class SegmentCursor {
 void copy_parts(const KeyFile& segment, KeyFileWriter& out);
 
 // Writes the segment as one whole file, which has no order. `check` is called often, and may throw to stop.
-void flatten(const Segment& segment, std::unique_ptr<Medium> out, const std::function<void()>& check);
-inline void flatten(const Segment& segment, File out, const std::function<void()>& check) {
-  flatten(segment, medium_of(std::move(out)), check);
-}
+void flatten(const Segment& segment, std::shared_ptr<const KeyModel> model, std::unique_ptr<Medium> out,
+             const std::function<void()>& check);
 
 }  // namespace prefixsort

@@ -1,6 +1,5 @@
 // Jobs whose tails and whole keys travel as folded CDX lines.
 #include "exchange/planning/training.h"
-#include "exchange/recovery/parcel.h"
 #include "exchange/test_exchange.h"
 
 namespace prefixsort {
@@ -97,21 +96,6 @@ TEST(LongHeads, TrainingChoosesThemIfUrlsRepeatOrTheyAreWantedButOnlyIfAffordabl
   request.set_wants_whole_keys(true);
   EXPECT_TRUE(are_long(1));
   EXPECT_FALSE(are_long(2));
-}
-
-TEST(FoldedKeys, RecoveryFilesArriveUnchanged) {
-  for (uint64_t seed = 0; seed < 40; ++seed) {
-    SCOPED_TRACE(seed);
-    const Origins origins = seed % 4 == 3 ? awkward_origins(seed) : cdx_origins(seed);
-    TestExchange exchange(origins, seed);
-    const ParcelPacking packing{.budget = exchange.budget, .fold_cdx = true};
-    const Path packed = exchange.folder.new_path();
-    const Path unpacked = exchange.folder.new_path();
-    pack_parcel(*exchange.pull(exchange.source_set).recovery, true, packing, File::create(packed));
-    const auto parcel = TestExchange::open(packed);
-    unpack_parcel(*parcel, *parcel, packing, File::create(unpacked));
-    expect_entries(KeyFileCursor(*TestExchange::open(unpacked)), keys_within(origins));
-  }
 }
 
 TEST(FoldedKeys, TrainingChoosesThemOnlyForCdxLines) {

@@ -99,9 +99,12 @@ class TestExchange {
     settled();
     const Path segment = folder.new_path();
     const Path recovery = folder.new_path();
-    RecoveryWriter recovery_writer(File::create(recovery), source_set, covers);
-    SegmentWriter writer(File::create(segment),
-                         {.bounds = options.bounds, .layout = layout, .recovery = &recovery_writer});
+    RecoveryWriter recovery_writer(File::create(recovery), source_set, covers,
+                                   options.packing.model_for_files());
+    SegmentWriter writer(File::create(segment), {.bounds = options.bounds,
+                                                 .layout = layout,
+                                                 .model = options.packing.model_for_files(),
+                                                 .recovery = &recovery_writer});
     range.merge(writer);
     pb::SegmentMetadata metadata;
     *metadata.mutable_source_set() = to_id_set(source_set);

@@ -22,6 +22,7 @@ void IndexedWriter::end_block(uint64_t offset, std::string& out) {
   invariant(block_.keys >= builder_.entries(), "a key occurs at least once");
   const size_t start = out.size();
   builder_.finish(out, block_.ordinal);
+  prove(std::string_view(out).substr(start));
   block_.offset = offset;
   block_.bytes = out.size() - start;
   head_.digest = BlockIndex::digest_with(std::string_view(out).substr(start), head_.digest);
@@ -32,6 +33,17 @@ void IndexedWriter::end_block(uint64_t offset, std::string& out) {
   block_.ordinal += std::exchange(block_.keys, 0);
   block_.position += std::exchange(block_.text_bytes, 0);
   if (coded_page_.size() >= (tiny_ ? 40 : 4000)) end_page(offset + block_.bytes, out);
+}
+
+void IndexedWriter::prove(std::string_view block) {
+  constexpr uint64_t kMostKeptBytes = 256 << 10;
+  uint64_t digest = 0;
+  decoded_.load(block, block_.separator);
+  do {
+    digest = digest_with(decoded_.entry(), digest);
+  } while (decoded_.next());
+  if (digest != std::exchange(given_, 0)) fail(Fault::kCorrupt, "a packed block does not give its keys back");
+  if (block_.text_bytes > kMostKeptBytes) decoded_ = BlockIterator(model_);  // a long key has swollen it
 }
 
 // The top level stays in memory, so it has room for one longest key and a little for each page. A separator

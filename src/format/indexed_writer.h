@@ -2,11 +2,14 @@
 
 #include "format/block_builder.h"
 #include "format/block_index.h"
+#include "format/block_iterator.h"
 
 namespace prefixsort {
 
 // Makes the blocks and the index of a key file of version 5. Its caller stores them: `out` always takes the
 // bytes that will lie at `offset`.
+// Checksums are taken of packed bytes, and so cannot show a packer's bug. So each block is decoded again, and
+// kCorrupt is thrown unless that gives the entries that went in.
 class IndexedWriter {
  public:
   IndexedWriter(std::shared_ptr<const KeyModel> model, Codec general, bool tiny)
@@ -21,6 +24,7 @@ class IndexedWriter {
     block_.text_bytes += (entry.key.size() + 1) * entry.count;
     front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
     head_.longest_key_bytes = std::max(head_.longest_key_bytes, entry.key.size());
+    given_ = digest_with(entry, given_);
     builder_.add(entry);
   }
   void end_block(uint64_t offset, std::string& out);
@@ -32,11 +36,17 @@ class IndexedWriter {
   uint64_t front_coded_bytes() const { return front_coded_bytes_; }
 
  private:
+  static uint64_t digest_with(const Entry& entry, uint64_t digest) {
+    return (31 * digest) + (checksum(entry.key) * ((2 * entry.count) + 1));
+  }
+  void prove(std::string_view block);
   void start_page();
   void end_page(uint64_t offset, std::string& out);
 
   std::shared_ptr<const KeyModel> model_;
   BlockBuilder builder_;
+  BlockIterator decoded_{model_};
+  uint64_t given_ = 0;  // the digest of the block's entries, in order
   bool tiny_;
   BlockIndex::Head head_{.model_id = model_->id()};
   IndexEntry block_;

@@ -57,7 +57,7 @@ KeyFile::Slotted& KeyFile::slotted() const {
 
 uint64_t KeyFile::records(Section section) const {
   return state_->file.footer().slots[list_of(section)] -
-         (is_tight() && section == Section::kMetadata ? 1 : 0);
+         (!is_indexed() && slotted().is_tight() && section == Section::kMetadata ? 1 : 0);
 }
 
 std::string KeyFile::record(Section section, uint64_t number) const {

@@ -66,10 +66,6 @@ class KeyFileWriter {
   void finish();
   uint64_t front_coded_bytes() const;  // of the blocks written so far, before packing
 
-  // A tight file is written with these in place of `add` and `finish`.
-  void add_stored_block(std::string_view block);
-  void finish_tight(uint64_t keys, const TextModel& model);
-
  private:
   void add_indexed(const Entry& entry);
   void start_block(const Entry& first);
@@ -128,14 +124,8 @@ class KeyFile {
   uint64_t block_of_ordinal(uint64_t ordinal) const;
   // Reads the block into `buffer`, which only grows, and checks it. A tight block comes as an ordinary one.
   std::string_view view_block(uint64_t block, std::string& buffer) const;
-  // Likewise, but appends it, and packed, for a BlockCursor on another machine.
-  void read_block(uint64_t block, std::string& out) const;
   // Of a run's blocks, as its writer noted it. 0 up to release 0.6.0, and for other files.
   uint64_t run_digest() const;
-
-  // Whether it has a text model, for blocks that are tight (tight_block.h).
-  bool is_tight() const;
-  std::shared_ptr<const TextModel> model() const;
 
  private:
   friend class BlockReader;

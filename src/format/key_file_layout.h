@@ -28,7 +28,7 @@
 namespace prefixsort::key_file_layout {
 
 constexpr uint32_t kPlainVersion = 1;
-// Blocks may be tight (tight_block.cpp). Their text model is one more record of metadata, the last.
+// Blocks may be tight (legacy/tight_block.cpp). Their text model is one more record of metadata, the last.
 constexpr uint32_t kTightFeature = 1;
 constexpr uint32_t kFieldsFeature = 2;  // blocks may be packed by Codec::kFields
 constexpr uint32_t kIndexedVersion = 5;

@@ -4,7 +4,6 @@
 #include "format/indexed_writer.h"
 #include "format/key_file.h"
 #include "format/key_file_layout.h"
-#include "format/text_model.h"
 
 namespace prefixsort {
 
@@ -176,20 +175,6 @@ void KeyFileWriter::finish() {
     add_record(Section::kOrder, bytes_of(state_->blocks_digest));
   }
   state_->finish(block_.keys());
-}
-
-void KeyFileWriter::add_stored_block(std::string_view block) {
-  const BlockParts parts = parts_of(block);
-  Slot slot = state_->block_slot(parts.first_ordinal, parts.first_key);
-  slot.bytes = static_cast<uint32_t>(block.size());
-  state_->pending += block;
-  state_->add_block_slot(slot);
-}
-
-void KeyFileWriter::finish_tight(uint64_t keys, const TextModel& model) {
-  add_record(Section::kMetadata, model.stored());
-  state_->features |= kTightFeature;
-  state_->finish(keys);
 }
 
 uint64_t KeyFileWriter::front_coded_bytes() const {

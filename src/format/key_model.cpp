@@ -5,7 +5,7 @@
 
 #include "format/key_model.h"
 
-#include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 
@@ -30,6 +30,37 @@ std::string train_numbers(std::string_view numbers, size_t max_bytes) {
   pack(plain, Codec::kBalanced, packed);
   return packed;
 }
+
+class ModelCache {
+ public:
+  using Model = std::shared_ptr<const KeyModel>;
+
+  static ModelCache& shared() {
+    static auto* const cache = new ModelCache;  // threads may outlive the statics
+    return *cache;
+  }
+
+  // The model with this id, or else `offered`, which may be null.
+  Model use(uint64_t id, Model offered) {
+    const std::lock_guard lock(mutex_);
+    if (Model known = loaded_[id].lock()) offered = std::move(known);
+    if (offered && (latest_.empty() || latest_.front() != offered)) {
+      latest_.remove(offered);
+      loaded_[id] = latest_.emplace_front(offered);
+      size_t bytes = 0;
+      latest_.remove_if([&, place = 0](const Model& model) mutable {
+        return ++place > 2 && (bytes += model->memory_bytes()) > most_idle_model_bytes;
+      });
+    }
+    std::erase_if(loaded_, [](const auto& one) { return one.second.expired(); });
+    return offered;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<uint64_t, std::weak_ptr<const KeyModel>> loaded_;
+  std::list<Model> latest_;  // these stay though nobody uses them
+};
 
 }  // namespace
 
@@ -72,22 +103,18 @@ std::string KeyModel::train(const KeySample& sample, size_t max_bytes) {
 }
 
 std::shared_ptr<const KeyModel> KeyModel::cached(uint64_t id, const std::function<std::string()>& read) {
-  if (id == 0) return none();
-  constexpr size_t kMostIdleModels = 4;
-  static std::mutex mutex;
-  static std::map<uint64_t, std::weak_ptr<const KeyModel>> loaded;
-  static std::deque<std::shared_ptr<const KeyModel>> latest;  // these stay though nobody uses them
-  std::unique_lock lock(mutex);
-  if (auto model = loaded[id].lock()) return model;
-  lock.unlock();  // a hung disk must not hold up other readers
+  if (auto model = find(id)) return model;
   auto model = std::make_shared<const KeyModel>(read());
   if (model->id() != id) fail(Fault::kCorrupt, "a model of keys fails its checksum");
-  lock.lock();
-  if (auto rival = loaded[id].lock()) return rival;
-  loaded[id] = latest.emplace_back(model);
-  if (latest.size() > kMostIdleModels) latest.pop_front();
-  std::erase_if(loaded, [](const auto& one) { return one.second.expired(); });
-  return model;
+  return ModelCache::shared().use(id, std::move(model));
+}
+
+std::shared_ptr<const KeyModel> KeyModel::cached(std::string_view stored) {
+  return stored.empty() ? none() : cached(checksum(stored), [&] { return std::string(stored); });
+}
+
+std::shared_ptr<const KeyModel> KeyModel::find(uint64_t id) {
+  return id == 0 ? none() : ModelCache::shared().use(id, nullptr);
 }
 
 const std::shared_ptr<const KeyModel>& KeyModel::none() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -15,6 +16,12 @@ namespace prefixsort {
 class KeySample {
  public:
   void add(const Entry& entry);
+  // The same, with at most so many bytes after the LCP. Returns about how much it adds to a text of lines.
+  size_t add_cut(const Entry& entry, size_t most_bytes) {
+    const size_t before = bytes();
+    add({entry.key.substr(0, entry.lcp + most_bytes), entry.lcp, entry.count});
+    return bytes() - before + 2;
+  }
   size_t bytes() const { return keys_.size(); }  // that it keeps; 32 to 64 for each byte of the model will do
 
  private:
@@ -30,6 +37,9 @@ class KeySample {
   std::vector<Numbers> numbers_;
 };
 
+// How much memory the models may take that nobody uses, beside the last two. A node sets it from its memory.
+inline std::atomic<size_t> most_idle_model_bytes = 0;
+
 // What a table's keys look like, learnt once from a sample, so that even small blocks pack well. Any model
 // packs any keys. The empty one knows nothing: its stored form is empty and its id is 0.
 // Immutable and thread-safe.
@@ -41,7 +51,9 @@ class KeyModel {
   // The model with this id if the process has it, or else what `read` returns, loaded. Throws kCorrupt if
   // that has another id.
   static std::shared_ptr<const KeyModel> cached(uint64_t id, const std::function<std::string()>& read);
-  static const std::shared_ptr<const KeyModel>& none();  // the empty model
+  static std::shared_ptr<const KeyModel> cached(std::string_view stored);
+  static std::shared_ptr<const KeyModel> find(uint64_t id);  // null if the process lacks it
+  static const std::shared_ptr<const KeyModel>& none();      // the empty model
 
   // Loads the stored form. Throws kCorrupt.
   explicit KeyModel(std::string_view stored);

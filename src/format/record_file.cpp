@@ -50,6 +50,11 @@ Slot RecordFile::slot(size_t list, uint64_t number) const {
   return checked(slot, list, number);
 }
 
+Slot RecordFile::model_slot() const {
+  const Slot model = footer_.version == kIndexedVersion ? slot(kBlockList, kModelRecord) : Slot();
+  return model.bytes > 0 ? model : Slot();
+}
+
 std::string RecordFile::read(uint64_t offset, size_t size) const {
   std::string bytes(size, '\0');
   medium_.read_at(offset, bytes.data(), size);

@@ -20,6 +20,8 @@ class RecordFile {
   uint64_t slot_offset(size_t list, uint64_t number) const;
   Slot checked(Slot slot, size_t list, uint64_t number) const;
   Slot slot(size_t list, uint64_t number) const;
+  // Its content checksum is the model's id. All zeros if the file holds no KeyModel.
+  Slot model_slot() const;
   std::string read(uint64_t offset, size_t size) const;
   // The same, for the bytes that the slot's content checksum covers.
   std::string content(const Slot& slot, uint64_t offset, size_t size) const;

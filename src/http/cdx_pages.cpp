@@ -2,7 +2,6 @@
 
 #include "client/copy_call.h"
 #include "client/table_cursor.h"
-#include "format/key_block.h"
 
 namespace prefixsort {
 namespace {
@@ -15,7 +14,7 @@ uint64_t keys_below(OpenTable& table, size_t range, const std::string& key) {
   uint64_t below = 0;
   // The reply starts with the first key that is not below, or with the last key if all are.
   const auto accept = [&](const std::string& reply) {
-    BlockCursor first(std::string_view(reply).substr(0, check_block(reply)));
+    PageCursor first(Page::verified(reply), KeyModel::none());
     if (!first.next()) fail(Fault::kCorrupt, "its copy ends too early");
     below = first.ordinal() + (first.entry().key < key ? first.entry().count : 0);
   };

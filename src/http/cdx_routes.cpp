@@ -1,5 +1,6 @@
 #include <map>
 
+#include "client/table_cursor.h"
 #include "client/table_read.h"
 #include "http/cdx_pages.h"
 #include "http/cdx_query.h"

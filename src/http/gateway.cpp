@@ -18,6 +18,7 @@ constexpr auto kWaitForTurn = std::chrono::seconds(10);
 constexpr uint64_t kNodeBytesPerTurn = 32 << 20;
 constexpr uint64_t kMostTurns = 32;
 constexpr uint32_t kBatchBytes = 256 << 10;
+constexpr uint64_t kLeastBytesForModels = 256 << 20;
 constexpr uint64_t kLeastMergeBytes = 6 << 20;  // enough for a thousand origins
 
 constexpr uint64_t kNodeBytesPerConnection = 1 << 20;
@@ -46,6 +47,8 @@ Gateway::Gateway(const ClusterFile& cluster, NodeId self)
       transfers_(max_connections_ * 3 / 4),
       most_upload_threads_(std::min<size_t>(2 * (cluster.threads + 1), turns_of(cluster) / 2)) {
   read_budget_->batch_bytes = kBatchBytes;
+  // Each turn may hold a model of its own, for which the smallest nodes have no room.
+  read_budget_->models = cluster.memory_bytes >= kLeastBytesForModels ? 1 : 0;
   read_budget_->merge_bytes = static_cast<int64_t>(std::max(cluster.memory_bytes / 32, kLeastMergeBytes));
 }
 

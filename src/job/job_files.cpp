@@ -70,8 +70,7 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
     add_once(attempts_of_range[attempt.metadata.range()], name.id());
     changed_ranges.push_back(attempt.metadata.range());
     if (name.kind() == pb::KIND_SEGMENT) {
-      if (std::ranges::count(attempt.copies, node) == 0)
-        attempt.copies.insert(info.tight() ? attempt.copies.end() : attempt.copies.begin(), node);
+      add_once(attempt.copies, node);
     } else if (std::ranges::none_of(attempt.recovery_files, is_named(node, name))) {
       attempt.recovery_files.push_back({node, name.serial(), to_ids(info.covers())});
     }

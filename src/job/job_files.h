@@ -19,7 +19,7 @@ struct JobFiles {
   };
   struct Attempt {
     pb::SegmentMetadata metadata;
-    std::vector<NodeId> copies;  // those that are quickest to read come first
+    std::vector<NodeId> copies;
     std::vector<RecoveryFile> recovery_files;
   };
 

@@ -12,14 +12,12 @@
 #include "exchange/owner/segment_writer.h"
 #include "input/listing/file_history.h"
 #include "input/listing/listing.h"
-#include "mirror/pace.h"
 #include "node/accounts.h"
-#include "node/copies/copy_models.h"
-#include "node/copies/restorer.h"
 #include "node/limits.h"
 #include "node/listing/list_store.h"
 #include "node/origin/effort.h"
 #include "node/origin/write_back.h"
+#include "node/owner/rewrite_models.h"
 #include "node/per_job.h"
 #include "node/plans.h"
 #include "node/serving/reply_room.h"
@@ -68,9 +66,7 @@ struct NodeContext {
   Store store;
   AbandonedUploads abandoned_uploads;
   SortMemory sort_memory{limits.sort_bytes, std::min(limits.ranges_at_once, limits.threads + 2)};
-  Pace copy_pace;
-  CopyModels copy_models{store, sort_memory, limits.training_bytes};
-  Restorer restorer{store, limits.copy_models};
+  RewriteModels rewrite_models{store, sort_memory, limits.training_bytes};
   SpillBudget buffers;
   CompressionEffort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4,
                            [this] { return puller.links_are_busy(); }};

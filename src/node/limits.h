@@ -41,7 +41,6 @@ struct Limits {
     open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     replies_bytes = cluster.memory_bytes / 16;
-    copy_models = std::clamp<uint64_t>(cluster.memory_bytes >> 24, 4, 32);
     lets_ranges_wait = most_open_ranges(cluster.memory_bytes) > ranges_at_once;
     may_bypass_cache = sort_bytes / threads >= 64 << 20;
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
@@ -55,7 +54,6 @@ struct Limits {
   unsigned ranges_at_once;
   bool lets_ranges_wait;  // beside those
   unsigned serving_threads;
-  size_t copy_models;     // of other nodes
   bool may_bypass_cache;  // which takes a few MiB of buffers a thread
   uint64_t sort_bytes;
   uint64_t sieve_bytes;        // of those; the rest sorts the new keys

@@ -108,9 +108,9 @@ void Node::run() {
   const std::jthread scrubbing([&] { repeat(1s, [&] { scrubber.step(); }); });
   Compactor compactor(context_);
   const std::vector<std::function<void()>> upkeep = {
-      [&] { slices_.close_idle(); }, [&] { context_.restorer.close_idle(); }, [&] { uploads_.sweep(); },
-      [&] { check_kept_hashes(); },  [&] { context_.accounts.save_all(); },   [&] { give_back_memory(); },
-      [&] { compactor.step(); },     [&] { context_.lists.sweep(); }};
+      [&] { slices_.close_idle(); },         [&] { uploads_.sweep(); },   [&] { check_kept_hashes(); },
+      [&] { context_.accounts.save_all(); }, [&] { give_back_memory(); }, [&] { compactor.step(); },
+      [&] { context_.lists.sweep(); }};
   repeat(1s, [&] { std::ranges::for_each(upkeep, try_upkeep); });
 }
 
@@ -262,12 +262,8 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
         return reply;
       });
       return true;
-    case pb::Request::kOpenCopy:
-      note_backlog(call, *request, true);
-      answer_on(files_, call, [=, this] { return context_.restorer.open(request->open_copy()); });
-      return true;
     case pb::Request::kWriteFile:
-      note_backlog(call, *request, !request->write_file().data().empty());
+      note_backlog(call, *request, !gives_up(request->write_file()));
       uploads_.note_page(request->write_file().upload(), *call);
       answer_on(files_, call, [=, this] { return write_upload(context_, request->write_file()); });
       return true;

@@ -1,5 +1,7 @@
 #include "protocol/send_file.h"
 
+#include "format/record_file.h"
+
 namespace prefixsort {
 namespace {
 
@@ -24,34 +26,35 @@ uint64_t OutgoingFile::window_bytes() const {
 }
 
 void OutgoingFile::append(std::string_view bytes) {
-  send_stored(std::exchange(size_, size_ + bytes.size()), bytes);
+  for (uint64_t at = 0; at < bytes.size(); at += kPageBytes)
+    send(size_ + at, std::string(bytes.substr(at, kPageBytes)));
+  size_ += bytes.size();
 }
 
-void OutgoingFile::append_repacked(std::string repacked, uint64_t bytes,
-                                   std::function<std::string()> stored) {
-  send(std::exchange(size_, size_ + bytes), std::move(repacked), std::move(stored));
+void OutgoingFile::send_between(const File& file, uint64_t begin, uint64_t end) {
+  for (; begin < end; begin += kPageBytes)
+    send(size_ + begin, file.read_at(begin, std::min(kPageBytes, end - begin)));
 }
 
-void OutgoingFile::append_file(const File& file, Repacker* repacker) {
-  for (uint64_t offset = 0, size = file.size(); offset < size;) {
-    std::optional<CopyPage> stretch = repacker != nullptr ? repacker->page_at(id_, offset) : std::nullopt;
-    const bool is_repacked = stretch && !stretch->repacked.empty();
-    const uint64_t most_end = is_repacked ? size : std::min(size, offset + kPageBytes);
-    const uint64_t bytes = std::min(most_end, stretch ? stretch->end : size) - offset;
-    if (is_repacked) {
-      append_repacked(std::move(stretch->repacked), bytes, [=, &file] {
-        repacker->note_refusal();
-        return file.read_at(offset, bytes);
-      });
-    } else {
-      send(std::exchange(size_, size_ + bytes), file.read_at(offset, bytes));
-    }
-    offset += bytes;
-  }
+void OutgoingFile::append_file(const File& file) {
+  send_between(file, 0, file.size());
+  size_ += file.size();
+}
+
+void OutgoingFile::append_key_file(File file) {
+  const auto medium = medium_of(std::move(file));
+  const File& stored = *medium->file();
+  const RecordFile::Slot model = RecordFile(*medium).model_slot();
+  // First, so that the answer is back before the last page has gone.
+  if (model.bytes > 0) send(size_ + model.offset, "", model.content_checksum);
+  send_between(stored, 0, model.offset);
+  send_between(stored, model.offset + model.bytes, stored.size());
   while (!open_.empty()) take_reply();
+  if (std::exchange(lacks_model_, false)) send_between(stored, model.offset, model.offset + model.bytes);
+  size_ += stored.size();
 }
 
-pb::Receipt OutgoingFile::seal(const pb::FileName& name, const pb::Parcel* parcel) {
+pb::Receipt OutgoingFile::seal(const pb::FileName& name, bool is_parcel) {
   while (!open_.empty()) take_reply();
   is_whole_ = true;
   pb::Request request;
@@ -60,47 +63,32 @@ pb::Receipt OutgoingFile::seal(const pb::FileName& name, const pb::Parcel* parce
   seal.set_upload(id_);
   *seal.mutable_name() = name;
   seal.set_bytes(size_);
-  if (parcel != nullptr) *seal.mutable_parcel() = *parcel;
+  seal.set_is_parcel(is_parcel);
   calls_.start(0, target_, request, {charge_});
   return parse<pb::Receipt>(calls_.next_success().reply.body);
 }
 
-void OutgoingFile::send_stored(uint64_t offset, std::string_view bytes) {
-  for (uint64_t at = 0; at < bytes.size(); at += kPageBytes)
-    send(offset + at, std::string(bytes.substr(at, kPageBytes)));
-}
-
-void OutgoingFile::send(uint64_t offset, std::string data, std::function<std::string()> stored) {
+void OutgoingFile::send(uint64_t offset, std::string data, uint64_t model_id) {
   const uint64_t bytes = data.size();
-  const int64_t ready_us = steady_us();
   while (open_.size() >= 2 && open_bytes_ + bytes > window_bytes()) take_reply();
-  if (on_sent) on_sent(bytes, steady_us() - ready_us);
   pb::Request request;
   request.set_patience_ms(patience_ms_);
   pb::WriteFile& page = *request.mutable_write_file();
   page.set_upload(id_);
   page.set_offset(offset);
   page.set_data(std::move(data));
-  page.set_repacked(stored != nullptr);
+  page.set_model_id(model_id);
   calls_.start(offset, target_, request, {charge_});
-  open_[offset] = {bytes, std::move(stored)};
+  open_[offset] = bytes;
   open_bytes_ += bytes;
 }
 
 void OutgoingFile::take_reply() {
   const Calls::Finished finished = calls_.next_success();
-  const Page page = std::move(open_.extract(finished.tag).mapped());
-  open_bytes_ -= page.sent_bytes;
-  delivered_bytes_ += page.sent_bytes;
-  if (page.stored && parse<pb::Written>(finished.reply.body).not_restored())
-    send_stored(finished.tag, page.stored());
-}
-
-pb::Receipt send_file(Network& network, const File& file, NodeId target, const pb::FileName& name,
-                      Charge charge, const std::function<void()>& check, const pb::Parcel* parcel) {
-  OutgoingFile upload(network, target, charge, check);
-  upload.append_file(file);
-  return upload.seal(name, parcel);
+  const uint64_t bytes = open_.extract(finished.tag).mapped();
+  open_bytes_ -= bytes;
+  delivered_bytes_ += bytes;
+  lacks_model_ |= parse<pb::Written>(finished.reply.body).lacks_model();
 }
 
 }  // namespace prefixsort

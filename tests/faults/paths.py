@@ -14,7 +14,6 @@ SIGNS = {
     "ranges of whole keys and heads": r"; ([1-9]\d*) of (?!\1 )\d+ slices came whole",
     "ranges folded": r"CDX lines were folded",
     "ranges that asked again": r"slice_asked_again",
-    "copies repacked": r"copy_repacked",
 }
 
 

@@ -384,15 +384,14 @@ def lost_copies_are_rebuilt(bed: Testbed, client: Client) -> None:
 
 
 def commit_on_thin_links(bed: Testbed, client: Client) -> str:
-    """The mirror then takes some seconds, and is repacked however busy the cores are."""
+    """The mirror then takes some seconds."""
     for machine in bed.machines:
         bed.network.cap(machine, 8)
     job: str = client.submit("thin", ("url", 3, 24 << 20), "local")["job"]
     return job
 
 
-def await_repacked_pages(client: Client, job: str) -> None:
-    """Each node's first pages go as stored."""
+def await_mirror_pages(client: Client, job: str) -> None:
     await_true(
         lambda: client.run("poll", "job", "report", job)["json"]["bytes"]["mirror"] > 2 << 20, "pages", 0.05
     )
@@ -407,7 +406,7 @@ def expect_mirror_survives(bed: Testbed, client: Client, job: str, machine: int)
 
 
 @scenario
-def mirror_is_repacked_on_thin_links(bed: Testbed, client: Client) -> None:
+def mirror_is_a_plain_copy(bed: Testbed, client: Client) -> None:
     job = commit_on_thin_links(bed, client)
     client.job("wait", job, "--mirrored")
     sent = client.job("report", job)["json"]["bytes"]["mirror"]
@@ -416,8 +415,7 @@ def mirror_is_repacked_on_thin_links(bed: Testbed, client: Client) -> None:
         copies.setdefault(path.name, []).append(path.read_bytes())
     expect(all(len(both) == 2 and both[0] == both[1] for both in copies.values()), "two copies differ")
     stored = sum(len(both[0]) for both in copies.values())
-    expect(sent < 0.8 * stored, f"the mirror sent {sent} bytes for {stored}")
-    expect(not any("copy_not_restored" in bed.log(node) for node in bed.nodes), "a page was refused")
+    expect(sent < 1.02 * stored, f"the mirror sent {sent} bytes for {stored}")
     expect_mirror_survives(bed, client, job, 3)
 
 
@@ -425,7 +423,7 @@ def mirror_is_repacked_on_thin_links(bed: Testbed, client: Client) -> None:
 def mirror_outlives_a_partners_restart(bed: Testbed, client: Client) -> None:
     job = commit_on_thin_links(bed, client)
     partner = follower(bed)
-    await_repacked_pages(client, job)
+    await_mirror_pages(client, job)
     bed.record.add("fault", name="kill_node", machines=[partner.machine])
     bed.kill([partner])
     client.await_everyone()
@@ -441,27 +439,31 @@ def mirror_takes_no_keys_from_rotten_runs(bed: Testbed, client: Client) -> None:
         with contextlib.suppress(FileNotFoundError):
             partner.disk.flip_bit(path, dice)
     expect_mirror_survives(bed, client, job, (partner.machine + 1) % 4)
-    noticed = ("copy_not_restored", "own_keys_not_used", "file_damaged")
-    expect(any(event in bed.log(partner) for event in noticed), "the damage went unnoticed")
 
 
-def commit_for_tight_copies(bed: Testbed, client: Client) -> str:
-    """A text model pays on these keys, so each node's first copies at least are tight."""
+def commit_with_a_model(bed: Testbed, client: Client) -> str:
+    """A model pays on these keys."""
     for machine in bed.machines:
         bed.network.cap(machine, 8)
     job: str = client.submit("thin", ("page", 3, 48 << 20), "local")["job"]
     return job
 
 
-def await_tight_copy(bed: Testbed, senders: list[Node]) -> None:
-    await_true(lambda: any(", tight" in bed.log(node) for node in senders), "a tight copy", 0.05)
+def await_a_copy(bed: Testbed, holders: list[Node]) -> None:
+    """Until one of them shares a segment with another node."""
+
+    def names(node: Node) -> set[str]:
+        return {path.name for path in node.disk.files() if path.name.startswith("segment")}
+
+    pairs = [(holder, other) for holder in holders for other in bed.nodes if other is not holder]
+    await_true(lambda: any(names(holder) & names(other) for holder, other in pairs), "a copy", 0.05)
 
 
 @scenario
-def mirror_of_tight_copies_outlives_their_sender(bed: Testbed, client: Client) -> None:
-    job = commit_for_tight_copies(bed, client)
+def mirror_with_a_model_outlives_its_sender(bed: Testbed, client: Client) -> None:
+    job = commit_with_a_model(bed, client)
     sender = follower(bed)
-    await_tight_copy(bed, [sender])
+    await_a_copy(bed, [sender])
     expect_mirror_survives(bed, client, job, sender.machine)
     await_true(lambda: client.ls("thin").get("json", {}).get("mirrored"), "the repair")
     await_intact(client, "thin")
@@ -469,9 +471,9 @@ def mirror_of_tight_copies_outlives_their_sender(bed: Testbed, client: Client) -
 
 @scenario
 def mirror_takes_no_keys_from_rotten_segments(bed: Testbed, client: Client) -> None:
-    job = commit_for_tight_copies(bed, client)
+    job = commit_with_a_model(bed, client)
     partner, dice = follower(bed), Random(0)
-    await_tight_copy(bed, [node for node in bed.nodes if node is not partner])
+    await_a_copy(bed, [node for node in bed.nodes if node is not partner])
     bed.record.add("fault", name="rot_data", machines=[partner.machine])
     for path in [path for path in partner.disk.files() if path.name.startswith("segment")]:
         with contextlib.suppress(FileNotFoundError):

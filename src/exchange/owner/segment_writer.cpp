@@ -6,7 +6,7 @@ namespace prefixsort {
 
 SegmentWriter::SegmentWriter(File file, Options options)
     : options_(std::move(options)),
-      file_(std::move(file), {.codec = options_.codec, .start_sync = true}),
+      file_(std::move(file), {.codec = options_.codec, .start_sync = true}, options_.model),
       order_([this](std::string_view record) {
         file_.add_record(Section::kOrder, record);
         if (options_.recovery != nullptr) options_.recovery->add_order_record(record);

@@ -28,7 +28,8 @@ class SegmentWriter {
   struct Options {
     Bounds bounds;
     pb::Layout layout;
-    Codec codec = Codec::kLight;
+    std::shared_ptr<const KeyModel> model = KeyModel::none();
+    Codec codec = Codec::kLight;                    // where the model does not help
     bool all_new = false;                           // in a job with a base, its keys count as added
     RecoveryWriter* recovery = nullptr;             // written in the same pass
     const pb::SegmentMetadata* original = nullptr;  // if it is rebuilt: it must come out with the same keys
@@ -58,7 +59,6 @@ class SegmentWriter {
 
   // Completes `metadata` with the totals, edges and parts, and stores it. Does not sync.
   pb::SegmentMetadata finish(pb::SegmentMetadata metadata);
-  bool has_long_keys() const { return turn_ != nullptr; }
 
  private:
   std::shared_ptr<void> turn_;  // from the first long key on

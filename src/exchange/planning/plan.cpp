@@ -1,5 +1,7 @@
 #include "exchange/planning/plan.h"
 
+#include "format/key_model_codes.h"
+
 namespace prefixsort {
 
 Bounds Bounds::of_range(const KeyList& splitters, size_t range) {
@@ -26,6 +28,8 @@ Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secr
   packing.whole_keys = message.models().whole_keys();
   packing.fold_cdx = message.models().fold_cdx();
   packing.long_heads = message.models().long_heads();
+  packing.key_model = KeyModel::cached(message.models().key_model());
+  if (const auto& words = packing.key_model->codes().words) packing.model = {packing.key_model, &*words};
   if (const std::string& stored = message.models().text_model(); !stored.empty())
     packing.model = std::make_shared<const TextModel>(stored);
 }

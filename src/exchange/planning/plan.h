@@ -6,6 +6,7 @@
 
 #include "exchange/planning/key_list.h"
 #include "format/codec.h"
+#include "format/key_model.h"
 #include "format/text_model.h"
 #include "protocol/messages.pb.h"
 
@@ -29,7 +30,11 @@ struct Packing {
   bool whole_keys = false;                 // a slice goes whole, in one round, if it can pay for that
   bool fold_cdx = false;                   // tails and whole keys go folded
   bool long_heads = false;  // a CDX line's first head takes in its timestamp, if its slice can pay for that
+  std::shared_ptr<const KeyModel> key_model = KeyModel::none();
 
+  const std::shared_ptr<const KeyModel>& model_for_files() const {
+    return fast_network ? KeyModel::none() : key_model;
+  }
   Fallback fallback() const { return model ? model->fallback() : Fallback::kZstd; }
 };
 

@@ -85,12 +85,25 @@ bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
   return 8 * repeats > keys && slice_budget.covers(packed.size() * 3 / 4);
 }
 
-// Stretches of heads and of tails in turn, cut as they will be sent.
-std::string sample_pieces(const SourceRuns& runs, const pb::Models& way, uint64_t sample_bytes) {
-  // Places are starts of blocks. A sample that repeats one would make the model's trial look too good.
+// Places are starts of blocks. A sample that repeats one would make the model's trial look too good.
+uint64_t places_in(const SourceRuns& runs) {
   uint64_t blocks = 0;
   for (const auto& run : runs) blocks += run->blocks();
-  const uint64_t places = std::clamp<uint64_t>(blocks, 1, 256);
+  return std::clamp<uint64_t>(blocks, 1, 256);
+}
+
+KeySample sample_keys(const SourceRuns& runs, uint64_t sample_bytes) {
+  const uint64_t places = places_in(runs);
+  const uint64_t place_bytes = sample_bytes / places;
+  KeySample sample;
+  visit_places(runs, places, place_bytes,
+               [&](const Entry& entry, size_t /*prefix*/) { return sample.add_cut(entry, place_bytes); });
+  return sample;
+}
+
+// Stretches of heads and of tails in turn, cut as they will be sent.
+std::string sample_pieces(const SourceRuns& runs, const pb::Models& way, uint64_t sample_bytes) {
+  const uint64_t places = places_in(runs);
   const uint64_t place_bytes = sample_bytes / places;
   constexpr size_t kLongTailBytes = 128;
   constexpr size_t kGrowthBytes = 20;
@@ -141,9 +154,12 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   constexpr uint64_t kGoodSampleBytes = 5 << 19;
   const uint64_t useful_bytes =
       std::max(std::min(64 * request.max_bytes(), kGoodSampleBytes), 16 * request.max_bytes());
-  const std::string sample = sample_pieces(runs, models, std::min(useful_bytes, sample_bytes));
-  // Whole keys are one kind of text, and heads and tails are two.
-  models.set_text_model(TextModel::train(sample, request.max_bytes() / (models.whole_keys() ? 2 : 1), true));
+  sample_bytes = std::min(useful_bytes, sample_bytes);
+  // Every file holds the key model, so it takes only half of what the job can pay for.
+  const uint64_t model_bytes = request.max_bytes() / 2;
+  models.set_key_model(KeyModel::train(sample_keys(runs, sample_bytes), model_bytes));
+  if (models.fold_cdx())
+    models.set_text_model(TextModel::train(sample_pieces(runs, models, sample_bytes), model_bytes, true));
   return models;
 }
 

@@ -1,47 +1,37 @@
 #include "exchange/recovery/parcel.h"
 
 #include "exchange/test_exchange.h"
+#include "format/test_models.h"
 
 namespace prefixsort {
 namespace {
 
 TEST(Parcel, GivesTheSameRecoveryFileWithTheOrderFromEitherEnd) {
+  const auto model = model_of(generated_keys("cdx", 1 << 20));
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
-    const Origins origins = awkward_origins(seed);
+    Origins origins = awkward_origins(seed);
+    if (seed % 3 == 0) origins.push_back(generated_keys("cdx", 20 << 10));
     TestExchange exchange(origins, seed);
     const auto pulled = exchange.pull(exchange.source_set);
     const bool with_order = seed % 2 == 0;
-    const Path packed = exchange.folder.new_path();
-    const Path unpacked = exchange.folder.new_path();
-    pack_parcel(*pulled.recovery, with_order, {exchange.budget}, File::create(packed));
-    const auto parcel = TestExchange::open(packed);
+    const auto rewritten = [&](const KeyFile& file, const KeyFile& order, const auto& with) {
+      const Path path = exchange.folder.new_path();
+      rewrite_key_file(file, order, with, File::create(path));
+      return TestExchange::open(path);
+    };
+    const Path path = exchange.folder.new_path();
+    extract_recovery(*pulled.segment, exchange.source_set, with_order, File::create(path), [] {});
+    const auto extracted = TestExchange::open(path);
+    const auto parcel = rewritten(*extracted, *extracted, model);
     EXPECT_EQ(parcel->records(Section::kOrder), with_order ? pulled.recovery->records(Section::kOrder) : 0);
-    unpack_parcel(*parcel, with_order ? *parcel : *pulled.recovery, {exchange.budget},
-                  File::create(unpacked));
 
-    const auto recovery = TestExchange::open(unpacked);
+    const auto recovery = rewritten(*parcel, with_order ? *parcel : *pulled.recovery, KeyModel::none());
     expect_entries(KeyFileCursor(*recovery), keys_within(origins));
     EXPECT_EQ(read_order(*recovery), read_order(*pulled.segment));
     EXPECT_EQ(read_metadata(*recovery).SerializeAsString(),
               read_metadata(*pulled.recovery).SerializeAsString());
   }
-}
-
-TEST(Parcel, OneThatLacksKeysIsRefused) {
-  TestExchange exchange({{{"a", 1}, {"c", 1}}, {{"b", 1}}}, 0);
-  const auto pulled = exchange.pull(exchange.source_set);
-  const Path whole = exchange.folder.new_path();
-  pack_parcel(*pulled.recovery, false, {exchange.budget}, File::create(whole));
-  const Path empty = exchange.folder.new_path();
-  KeyFileWriter writer(File::create(empty), {});
-  for (const uint64_t metadata : {0, 1}) {
-    writer.add_record(Section::kMetadata, TestExchange::open(whole)->record(Section::kMetadata, metadata));
-  }
-  writer.finish();
-  EXPECT_THROW(unpack_parcel(*TestExchange::open(empty), *pulled.recovery, {exchange.budget},
-                             File::create(exchange.folder.new_path())),
-               Error);
 }
 
 }  // namespace

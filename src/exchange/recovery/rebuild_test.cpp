@@ -20,7 +20,7 @@ KeyCounts read_keys(const KeyFile& file) {
 
 std::unique_ptr<KeyFile> extract(TestExchange& exchange, const KeyFile& segment, const Ids& covers) {
   const Path path = exchange.folder.new_path();
-  extract_recovery(segment, covers, File::create(path), [] {});
+  extract_recovery(segment, covers, true, File::create(path), [] {});
   return TestExchange::open(path);
 }
 

@@ -14,8 +14,9 @@ std::vector<bool> positions_of(const Ids& source_set, const Ids& sources) {
   return found;
 }
 
-RecoveryWriter::RecoveryWriter(File file, const Ids& source_set, const Ids& covers, Codec codec)
-    : file_(std::move(file), {.codec = codec, .block_bytes = 256 << 10}),
+RecoveryWriter::RecoveryWriter(File file, const Ids& source_set, const Ids& covers,
+                               std::shared_ptr<const KeyModel> model, Codec codec)
+    : file_(std::move(file), {.codec = codec}, std::move(model)),
       covers_(to_id_set(covers)),
       covered_(positions_of(source_set, covers)) {}
 
@@ -27,10 +28,10 @@ void RecoveryWriter::finish(const pb::SegmentMetadata& segment) {
   file_.finish();
 }
 
-void extract_recovery(const KeyFile& segment, const Ids& covers, File out,
+void extract_recovery(const KeyFile& segment, const Ids& covers, bool with_order, File out,
                       const std::function<void()>& check) {
   const pb::SegmentMetadata metadata = read_metadata(segment).segment();
-  RecoveryWriter recovery(std::move(out), to_ids(metadata.source_set()), covers);
+  RecoveryWriter recovery(std::move(out), to_ids(metadata.source_set()), covers, segment.key_model());
   OrderReader order(segment);
   uint64_t keys = 0;
   for (KeyFileCursor cursor(segment); cursor.next(); ++keys) {
@@ -38,7 +39,7 @@ void extract_recovery(const KeyFile& segment, const Ids& covers, File out,
     for (const uint32_t position : order.next()) recovery.note_source(position);
     recovery.add(cursor.entry());
   }
-  for (uint64_t record = 0; record < segment.records(Section::kOrder); ++record) {
+  for (uint64_t record = 0; with_order && record < segment.records(Section::kOrder); ++record) {
     recovery.add_order_record(segment.record(Section::kOrder, record));
   }
   recovery.finish(metadata);

@@ -15,9 +15,11 @@ std::vector<bool> positions_of(const Ids& source_set, const Ids& sources);
 
 // Writes a *recovery file*: a range's order, and each key that a covered source has, with its count in the
 // whole range. Sources are covered if they are lost, or on the owner's machine, and so are no second copy.
+// It has the segment's model, which a rebuilt segment takes from it.
 class RecoveryWriter {
  public:
-  RecoveryWriter(File file, const Ids& source_set, const Ids& covers, Codec codec = Codec::kSmall);
+  RecoveryWriter(File file, const Ids& source_set, const Ids& covers, std::shared_ptr<const KeyModel> model,
+                 Codec codec = Codec::kSmall);
 
   // Takes every key of the range, each after its sources.
   [[gnu::always_inline]] void note_source(uint32_t position) { is_covered_ |= covered_.at(position); }
@@ -37,8 +39,9 @@ class RecoveryWriter {
   uint32_t lcp_ = 0;         // with the last key written
 };
 
-// Writes a recovery file from a finished segment. `check` is called often, and may throw to stop.
-void extract_recovery(const KeyFile& segment, const Ids& covers, File out,
+// Writes a recovery file from a finished segment, or without the order a parcel of one. `check` is called
+// often, and may throw to stop.
+void extract_recovery(const KeyFile& segment, const Ids& covers, bool with_order, File out,
                       const std::function<void()>& check);
 
 // The metadata of a run, segment or recovery file: its file info, without name or size.

@@ -1,7 +1,7 @@
 #include "format/legacy/slotted_blocks.h"
 
-#include "format/model_cache.h"
-#include "format/tight_block.h"
+#include "format/legacy/model_cache.h"
+#include "format/legacy/tight_block.h"
 
 namespace prefixsort {
 
@@ -81,15 +81,14 @@ std::string_view KeyFile::Slotted::stored_block(uint64_t block, std::string& buf
   }
 }
 
-std::string_view KeyFile::Slotted::ordinary_block(uint64_t block, Codec codec, std::string& buffer,
-                                                  size_t at) const {
+std::string_view KeyFile::Slotted::ordinary_block(uint64_t block, std::string& buffer, size_t at) const {
   const std::string_view stored = stored_block(block, buffer, at);
   if (!is_tight() || !is_tight_block(stored)) return stored;
   const std::string tight(stored);
   buffer.resize(at);
   const std::shared_ptr<const TextModel> text_model = model();
   try {
-    append_loosened(tight, *text_model, codec, buffer);
+    append_loosened(tight, *text_model, buffer);
   } catch (const Error& error) {
     buffer.resize(at);
     file.fail_damaged(fmt::format("block {}: {}", block, error.what()));
@@ -152,16 +151,8 @@ uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {
 }
 
 std::string_view KeyFile::view_block(uint64_t block, std::string& buffer) const {
-  return slotted().ordinary_block(block, Codec::kNone, buffer, 0);
+  return slotted().ordinary_block(block, buffer, 0);
 }
-
-void KeyFile::read_block(uint64_t block, std::string& out) const {
-  slotted().ordinary_block(block, Codec::kLight, out, out.size());
-}
-
-bool KeyFile::is_tight() const { return !is_indexed() && slotted().is_tight(); }
-
-std::shared_ptr<const TextModel> KeyFile::model() const { return slotted().model(); }
 
 uint64_t KeyFile::run_digest() const {
   if (is_indexed() || !slotted().has_signposts() || records(Section::kOrder) == 0) return 0;

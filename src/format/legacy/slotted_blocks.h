@@ -19,7 +19,7 @@ struct KeyFile::Slotted {
   std::string_view checked(std::string_view stored, const Slot& place, uint64_t block) const;
   // These put it into `buffer` from `at` on.
   std::string_view stored_block(uint64_t block, std::string& buffer, size_t at) const;
-  std::string_view ordinary_block(uint64_t block, Codec codec, std::string& buffer, size_t at) const;
+  std::string_view ordinary_block(uint64_t block, std::string& buffer, size_t at) const;
 
   const RecordFile& file;
   Landmarks landmarks;

@@ -61,7 +61,6 @@ void Rebalancer::step(const Move& move, size_t copied, bool failed) {
   if (stands && copied < move.files.size()) {
     NodeCommand command =
         copy_command(move.files[copied], move.from, move.to, copy_counter(move.files[copied]));
-    command.request.mutable_copy_file()->set_keep_form(true);
     command.settled = [=, this](const Outcome& outcome) {
       // A full disk would otherwise be sent the same file for ever.
       Rest& rest = rests_[move.to];

@@ -12,7 +12,7 @@ struct Base {
   StoredVersion version;
   pb::Plan plan;
   uint64_t prefix_sum = 0;  // its keys' D is at least this
-  uint64_t copy_bytes = 0;  // on disk, of the tighter copy of each range
+  uint64_t copy_bytes = 0;  // on disk, of one copy of each range
   std::function<pb::DiskRefusal()> refusal = [] { return pb::DiskRefusal(); };  // of its mirror
 
   // The ranges with keys that a range of tonight's overlaps. There is one, unless the plan joins them.
@@ -26,7 +26,7 @@ struct Base {
   };
   // For each of tonight's ranges.
   std::vector<std::optional<Overlap>> overlaps(const KeyList& splitters) const;
-  // The holder that is up and has the copy that is quickest to read, or kNoNode.
+  // The first holder that is up, or kNoNode.
   // `last` is taken only if no other is up.
   NodeId first_holder(size_t range, const World& world, NodeId last = kNoNode) const;
 };

@@ -122,7 +122,7 @@ std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& s
   protect.set_attempt(attempt);
   *protect.mutable_sources() = to_id_set(target == state.recovery_holder ? state.uncovered : state.needed);
   protect.set_target(target);
-  protect.mutable_parcel()->set_without_order(target == state.recovery_holder);
+  protect.set_without_order(target == state.recovery_holder);
   return command;
 }
 

@@ -223,7 +223,6 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
   if (ranges_[number].failed_recoveries % 2 == 1) lack.recovery_holder = kNoNode;  // its link may be dead
   std::optional<NodeCommand> command = protect_command(attempt, lack, job_.picker, Counter::kReplication);
   if (!command) return false;
-  command->request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
   command->repeated = true;
   start(std::move(*command), number, attempt);
   return true;

@@ -6,38 +6,19 @@
 #include "protocol/send_file.h"
 
 namespace prefixsort {
-namespace {
-
-Packing packing_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
-  return parcel.plan_epoch() == 0 ? Packing() : node.plan(job, parcel.plan_epoch())->plan.packing;
-}
-
-void pack_draft(NodeContext& node, uint64_t job, const Draft& recovery, const pb::Parcel& parcel,
-                const Draft& out) {
-  const Packing packing = packing_of(node, job, parcel);
-  pack_parcel(KeyFile(File::open(recovery.path())), !parcel.without_order(),
-              {node.buffers, packing.model.get(), packing.fold_cdx}, File::create(out.path()));
-}
-
-pb::Receipt with_metadata(const Draft& recovery, pb::Receipt receipt) {
-  receipt.mutable_info()->MergeFrom(read_metadata(KeyFile(File::open(recovery.path()))));
-  return receipt;
-}
-
-}  // namespace
 
 pb::FileName new_recovery_name(uint64_t job, uint64_t attempt) {
   return file_name(job, pb::KIND_RECOVERY, attempt, random_id() >> 36);
 }
 
 pb::Receipt send_draft(NodeContext& node, const Draft& draft, const pb::FileName& name, NodeId target,
-                       Charge charge, const Task& task, const pb::Parcel* parcel) {
-  const Draft packed(node.store.draft_path());
-  if (parcel != nullptr) pack_draft(node, charge.job, draft, *parcel, packed);
-  const File file = File::open((parcel != nullptr ? packed : draft).path());
-  const auto check = [&] { task.check(target); };
+                       Charge charge, const Task& task, bool is_parcel) {
   Holding::before_wait(Rank::kSyncing);
-  return with_metadata(draft, send_file(node.network, file, target, name, charge, check, parcel));
+  OutgoingFile upload(node.network, target, charge, [&] { task.check(target); });
+  upload.append_key_file(File::open(draft.path()));
+  pb::Receipt receipt = upload.seal(name, is_parcel);
+  receipt.mutable_info()->MergeFrom(read_metadata(KeyFile(File::open(draft.path()))));
+  return receipt;
 }
 
 pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
@@ -46,28 +27,26 @@ pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& c
   const Draft recovery(node.store.draft_path());
   File out = File::create(recovery.path());
   node.store.check_on_failure(name, [&] {
-    extract_recovery(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
-                     [&] { task.check(); });
+    extract_recovery(KeyFile(node.store.open(name)), to_ids(command.sources()), !command.without_order(),
+                     std::move(out), [&] { task.check(); });
   });
   return send_draft(node, recovery, new_recovery_name(charge.job, command.attempt()), command.target(),
-                    charge, task, &command.parcel());
+                    charge, task, command.without_order());
 }
 
-void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request) {
-  const pb::FileName& name = request.name();
+void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::FileName& name) {
   std::optional<KeyFile> earlier;
-  if (request.parcel().without_order()) {
+  if (name.kind() == pb::KIND_RECOVERY) {
     const auto names = node.store.names(name.job(), pb::KIND_RECOVERY, name.id());
     if (names.empty()) fail(Fault::kMissing, "there is no earlier recovery file to take the order from");
     node.store.check_on_failure(names.front(),
                                 [&] { earlier.emplace(node.store.open(names.front())).check(); });
   }
-  const Draft recovery(node.store.draft_path());
-  const Packing packing = packing_of(node, name.job(), request.parcel());
-  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.buffers, packing.model.get(), packing.fold_cdx},
-                File::create(recovery.path()));
-  check_written(File::open(recovery.path()), name.kind());
-  node.store.publish(recovery.path(), name);
+  const Draft stored(node.store.draft_path());
+  rewrite_key_file(parcel, earlier ? *earlier : parcel, earlier ? parcel.key_model() : KeyModel::none(),
+                   File::create(stored.path()));
+  check_written(File::open(stored.path()), name.kind());
+  node.store.publish(stored.path(), name);
 }
 
 pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {
@@ -95,6 +74,7 @@ pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild&
   const Draft segment(node.store.draft_path());
   SegmentWriter writer(node.create_cold(segment), {.bounds = Bounds::of_message(command.bounds()),
                                                    .layout = command.layout(),
+                                                   .model = recovery_files.front()->key_model(),
                                                    .original = &original,
                                                    .turns = &node.long_key_turns,
                                                    .check = [&] { task.check(); }});

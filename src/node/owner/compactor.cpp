@@ -2,15 +2,13 @@
 
 #include "base/haste.h"
 #include "base/log.h"
-#include "mirror/tight_copy.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
 
-// Each slows reads and the next night a little. A tight copy is seldom read, and dearer to rewrite.
+// Each slows reads and the next night a little.
 constexpr size_t kUsualDeltas = 1;
-constexpr size_t kUsualTightDeltas = 3;
 constexpr size_t kManyDeltas = 8;
 constexpr size_t kMostDeltas = 32;
 
@@ -21,8 +19,7 @@ bool is_worth_flattening(const std::vector<pb::FileInfo>& layers) {
   uint64_t added_keys = 0;
   for (size_t at = 0; at + 1 < layers.size(); ++at) added_keys += layers[at].segment().change().added_keys();
   const uint64_t removed_keys = whole_keys + added_keys - layers.front().segment().kept().keys();
-  const size_t usual_deltas = layers.back().tight() ? kUsualTightDeltas : kUsualDeltas;
-  return layers.size() > usual_deltas + 1 || 8 * (added_keys + removed_keys) > whole_keys;
+  return layers.size() > kUsualDeltas + 1 || 8 * (added_keys + removed_keys) > whole_keys;
 }
 
 Need need_of(const Store& store, const pb::FileName& name) {
@@ -57,17 +54,12 @@ void attempt(const std::function<void()>& work) {
 void flatten_stored(NodeContext& node, const pb::FileName& name, const std::function<void()>& check) {
   const Draft whole(node.store.draft_path());
   File out = File::create(whole.path());
-  const std::shared_ptr<const TextModel> model = node.store.check_on_failure(name, [&] {
+  node.store.check_on_failure(name, [&] {
     const Segment segment = node.store.open_segment(name);
-    flatten(segment, std::move(out), check);
-    return segment.bottom().is_tight() ? segment.bottom().model() : nullptr;
+    flatten(segment, node.rewrite_models.choose(name.job(), segment), medium_of(std::move(out)), check);
   });
-  // A second copy stays small.
-  const Draft tight(node.store.draft_path());
-  if (model) write_tight_copy(KeyFile(File::open(whole.path())), *model, File::create(tight.path()), check);
-  const Path& flat = (model ? tight : whole).path();
-  check_written(File::open(flat), name.kind());
-  node.store.publish(flat, name, true);
+  check_written(File::open(whole.path()), name.kind());
+  node.store.publish(whole.path(), name, true);
 }
 
 void limit_layers(NodeContext& node, const pb::FileName& name) {

@@ -22,12 +22,6 @@ Ids sources_on_this_machine(const NodeContext& node, const Ids& source_set) {
   return found;
 }
 
-// In a job with a model, a recovery file goes as it is written only when the cores are short.
-Codec recovery_codec(const Packing& packing) {
-  if (packing.fast_network) return Codec::kFast;
-  return packing.model ? Codec::kLight : Codec::kSmall;
-}
-
 MemoryLoan borrow_from_sort(NodeContext& node) {
   if (node.is_overdrawn()) return {};
   MemoryLoan loan{node.sort_memory.borrow()};
@@ -53,7 +47,8 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
 
   const Draft segment(node.store.draft_path());
   const Draft recovery(node.store.draft_path());
-  std::optional<pb::Parcel> parcel;
+  // A segment that only serves to make a delta is not packed.
+  const auto& model = command.has_update() ? KeyModel::none() : packing.model_for_files();
   {
     RemoteSlices channel(node, task, job, source_set, opening_of(command),
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
@@ -70,11 +65,13 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
     std::optional<RecoveryWriter> recovery_writer;
     if (command.has_recovery_target() && !command.has_update()) {
       recovery_writer.emplace(File::create(recovery.path()), source_set,
-                              sources_on_this_machine(node, source_set), recovery_codec(packing));
+                              sources_on_this_machine(node, source_set), model,
+                              packing.fast_network ? Codec::kFast : Codec::kSmall);
     }
     SegmentWriter writer(node.create_cold(segment),
                          {.bounds = bounds,
                           .layout = command.layout(),
+                          .model = model,
                           .codec = command.has_update() ? Codec::kNone : segment_codec(packing),
                           .all_new = command.uses_base() && command.base_slices().empty(),
                           .recovery = recovery_writer ? &*recovery_writer : nullptr,
@@ -89,9 +86,6 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
     metadata.set_sort_bytes(budget.spending().sort_bytes());
     metadata.set_tie_rounds(pull.tie_rounds());
     writer.finish(metadata);
-    if (packing.model && !writer.has_long_keys() &&
-        node.effort.next_codec(steady_ms(), packing) == Codec::kSmall)
-      parcel.emplace().set_plan_epoch(command.plan_epoch());
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; {} of {} slices came whole{}",
         command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
@@ -109,9 +103,8 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
       const Charge charge{
           job, Counter::kReplication, false,
           command.funds().earlier().recovery_begun() || budget.repeats(Counter::kReplication)};
-      *outcome.add_receipts() =
-          send_draft(node, recovery, new_recovery_name(job, command.attempt()), command.recovery_target(),
-                     charge, task, parcel ? &*parcel : nullptr);
+      *outcome.add_receipts() = send_draft(node, recovery, new_recovery_name(job, command.attempt()),
+                                           command.recovery_target(), charge, task);
     }
   } catch (const Error& error) {
     // The segment is worth keeping: the leader will see that it lacks a recovery file, and name another

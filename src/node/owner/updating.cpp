@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "delta/base_matcher.h"
 #include "delta/range_update.h"
+#include "exchange/recovery/parcel.h"
 #include "node/copies/repairing.h"
 #include "node/origin/removal_lists.h"
 #include "node/owner/compactor.h"
@@ -85,6 +86,17 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   return metadata;
 }
 
+pb::Receipt send_delta(NodeContext& node, const Draft& delta, const pb::FileName& name,
+                       const pb::RunRange& command, Charge charge, const Task& task) {
+  const auto model = node.plan(name.job(), command.plan_epoch())->plan.packing.model_for_files();
+  const KeyFile stored(File::open(delta.path()));
+  const bool is_parcel = !model->empty() && stored.key_model()->empty() && stored.keys() > 0;
+  const Draft parcel(node.store.draft_path());
+  if (is_parcel) rewrite_key_file(stored, stored, model, File::create(parcel.path()));
+  return send_draft(node, is_parcel ? parcel : delta, name, command.recovery_target(), charge, task,
+                    is_parcel);
+}
+
 // Stores what `write` makes, here and on the base's other holder.
 void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                  pb::RangeOutcome& outcome, const std::function<pb::SegmentMetadata(File)>& write) {
@@ -96,10 +108,7 @@ void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, c
     if (command.has_recovery_target() && !metadata.change().none()) {
       outcome.mutable_spending()->set_recovery_begun(true);
       const Charge charge{job, Counter::kReplication, false, command.funds().earlier().recovery_begun()};
-      pb::Parcel parcel;
-      parcel.set_plan_epoch(command.plan_epoch());
-      *outcome.add_receipts() =
-          send_draft(node, delta, name, command.recovery_target(), charge, task, &parcel);
+      *outcome.add_receipts() = send_delta(node, delta, name, command, charge, task);
     }
   } catch (const Error& error) {
     // The leader will see that the delta has one copy.

@@ -1,6 +1,6 @@
 #include "node/serving/reading.h"
 
-#include "delta/layered_page.h"
+#include "delta/read_page.h"
 #include "exchange/owner/parts.h"
 
 namespace prefixsort {
@@ -26,45 +26,6 @@ pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes
   return page;
 }
 
-// At the first key that the request wants, or at the last key if there is none: a reader learns of the end
-// from a block that reaches it.
-SegmentCursor seek(const Segment& segment, const pb::ReadBlocks& request) {
-  const auto open_at = [&](const std::string& key) { return SegmentCursor(segment, {key}); };
-  SegmentCursor keys = open_at(request.has_key() ? request.key() : request.hint());
-  const uint64_t ordinal =
-      std::min(request.has_key() ? keys.ordinal() : request.ordinal(), segment.keys() - 1);
-  if (keys.ordinal() != ordinal) keys = open_at(segment.key_near(ordinal));
-  while (keys.next() && keys.ordinal() + keys.entry().count <= ordinal) continue;
-  return keys;
-}
-
-// Merges the layers into blocks like those of a whole segment, from the cursor's entry on.
-std::string merge_blocks(SegmentCursor& keys, const pb::ReadBlocks& request, size_t max_bytes) {
-  std::string blocks;
-  BlockEncoder block(std::min(max_bytes, KeyFileOptions().block_bytes), keys.ordinal());
-  for (bool more = true; more && blocks.size() < max_bytes;) {
-    do {
-      block.add(keys.entry());
-      more = !(request.has_to() && keys.entry().key >= request.to()) && keys.next();
-    } while (more && !block.is_full());
-    block.finish_block(Codec::kLight, blocks);
-  }
-  return blocks;
-}
-
-// The reader merges the layers, unless the deltas are the larger part here.
-std::string read_layers(const Segment& segment, const pb::ReadBlocks& request, size_t max_bytes) {
-  if (segment.keys() == 0) return "";
-  auto page = read_layered_page(segment, request.has_key() ? request.key() : request.hint(), max_bytes);
-  if (page && (request.has_key() || (first_ordinal_of(*page) <= request.ordinal() &&
-                                     request.ordinal() < end_of_page(*page).ordinal))) {
-    return *std::move(page);
-  }
-  SegmentCursor keys = seek(segment, request);
-  if (page) page = read_layered_page(segment, keys.entry().key, max_bytes);
-  return page ? *std::move(page) : merge_blocks(keys, request, max_bytes);
-}
-
 }  // namespace
 
 std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
@@ -72,20 +33,8 @@ std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   if (request.has_digest()) node.store.expect(request.name(), request.digest());
   return node.store.check_on_failure(request.name(), [&] {
     node.store.prove(request.name());
-    const Segment segment = node.store.open_segment(request.name());
-    const size_t max_bytes = std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes);
-    // A look-up's few keys are a hundredth of their block, and may have to cross a full link.
-    if (request.has_to() && segment.keys() > 0) {
-      SegmentCursor keys = seek(segment, request);
-      return merge_blocks(keys, request, max_bytes);
-    }
-    if (segment.parent() != nullptr) return read_layers(segment, request, max_bytes);
-    const KeyFile& file = segment.top();
-    std::string blocks;
-    append_blocks(
-        file, request.has_key() ? file.block_of_key(request.key()) : file.block_of_ordinal(request.ordinal()),
-        max_bytes, blocks);
-    return blocks;
+    return read_page(node.store.open_segment(request.name()), request,
+                     std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes));
   });
 }
 

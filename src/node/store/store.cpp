@@ -439,10 +439,8 @@ void Store::list(Stored& stored) {
     return !file.is_damaged &&
            (!file.parent() || (below != nullptr && below->is_readable && file.fits(below->info)));
   };
-  const Stored* parent = find(stored.parent());
   stored.is_readable = can_read(stored);
   if (stored.is_readable && !stored.digest) stored.digest = digest_of(stored.info);
-  if (parent != nullptr) stored.info.set_tight(parent->info.tight());
   FileKey name = stored.key();
   if (stored.is_removed) {
     std::get<pb::Kind>(name) = pb::KIND_LAYER;
@@ -456,7 +454,7 @@ void Store::list(Stored& stored) {
   added_[stored.version = ++version_] = stored.key();
   for (const FileKey& key : deltas_on(stored.key())) {
     Stored& delta = files_.at(key);
-    if (delta.is_readable != can_read(delta) || delta.info.tight() != stored.info.tight()) list(delta);
+    if (delta.is_readable != can_read(delta)) list(delta);
   }
 }
 

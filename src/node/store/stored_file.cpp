@@ -43,7 +43,6 @@ Content content_of(const KeyFile& keys, const Path& path, uint64_t bytes, const 
   content.runs = {info.bytes(), info.runs_digest()};
   info.clear_runs_digest();
   *info.mutable_name() = name;
-  info.set_tight(keys.is_tight());
   info.set_bytes(content.runs.bytes + bytes);
   return content;
 }

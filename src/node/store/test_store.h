@@ -28,7 +28,8 @@ class VersionedStore {
   void flatten(uint64_t version) const {
     const Draft whole(store_->draft_path());
     store_->check_on_failure(name_of(version), [&] {
-      prefixsort::flatten(store_->open_segment(name_of(version)), File::create(whole.path()), [] {});
+      prefixsort::flatten(store_->open_segment(name_of(version)), KeyModel::none(),
+                          medium_of(File::create(whole.path())), [] {});
     });
     store_->publish(whole.path(), name_of(version), true);
   }

@@ -1,9 +1,9 @@
 #include "node/uploads/file_service.h"
 
 #include "load/stall_watch.h"
-#include "node/copies/copy_sender.h"
 #include "node/copies/repairing.h"
 #include "node/owner/compactor.h"
+#include "protocol/send_file.h"
 
 namespace prefixsort {
 namespace {
@@ -23,12 +23,42 @@ void write_page(NodeContext& node, const pb::WriteFile& request, std::string_vie
     if (node.abandoned_uploads.contains(request.upload())) fail(Fault::kCancelled, "the upload was given up");
   } catch (const Error&) {
     const Draft discarded(path);
-    node.restorer.close(request.upload());
     throw;
   }
 }
 
-pb::Receipt copy_whole(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
+// Passes a key file to an upload as it is written.
+class UploadMedium : public Medium {
+ public:
+  explicit UploadMedium(OutgoingFile& upload) : upload_(upload) {}
+
+  const Path& path() const override { return path_; }
+  uint64_t size() const override { return 0; }
+  void read_at(uint64_t /*offset*/, char* /*out*/, size_t /*size*/) const override {
+    invariant(false, "an upload is only written");
+  }
+  void append(std::string_view bytes) override { upload_.append(bytes); }
+
+ private:
+  OutgoingFile& upload_;
+  Path path_ = "(upload)";
+};
+
+// Sends a delta and all that it rests on as one whole file, and writes nothing to this node's disk.
+pb::Receipt send_flattened(NodeContext& node, Charge charge, const pb::CopyFile& command,
+                           const std::function<void()>& check) {
+  const Segment segment = node.store.open_segment(command.name());
+  OutgoingFile upload(node.network, command.target(), charge, check);
+  flatten(segment, node.rewrite_models.choose(command.name().job(), segment),
+          std::make_unique<UploadMedium>(upload), check);
+  pb::Receipt receipt = upload.seal(command.name());
+  pb::SegmentMetadata& metadata = *receipt.mutable_info()->mutable_segment() = segment.metadata();
+  metadata.clear_parent();
+  metadata.clear_parent_digest();
+  return receipt;
+}
+
+pb::Receipt copy_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
   const pb::FileInfo info = node.store.info(command.name());
   // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
   std::optional<StallWatch> target;
@@ -37,7 +67,11 @@ pb::Receipt copy_whole(NodeContext& node, Charge charge, const pb::CopyFile& com
     task.check(command.target());
     if (target) target->check();
   };
-  pb::Receipt receipt = send_copy({node, command, charge, check});
+  OutgoingFile upload(node.network, command.target(), charge, check, command.patience_ms());
+  File file = node.store.open(command.name());
+  command.name().kind() == pb::KIND_CHUNK ? upload.append_file(file)
+                                          : upload.append_key_file(std::move(file));
+  pb::Receipt receipt = upload.seal(command.name());
   if (info.has_segment()) *receipt.mutable_info()->mutable_segment() = info.segment();
   if (info.has_covers()) *receipt.mutable_info()->mutable_covers() = info.covers();
   return receipt;
@@ -47,60 +81,51 @@ pb::Receipt copy_whole(NodeContext& node, Charge charge, const pb::CopyFile& com
 // of. If no version has it any more, the target gets the segment whole.
 pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
   const auto check = [&] { task.check(command.target()); };
-  const auto send = [&] {
-    const File file = node.store.open(command.name());
-    pb::Receipt receipt = send_file(node.network, file, command.target(), command.name(), charge, check);
-    *receipt.mutable_info()->mutable_segment() = node.store.info(command.name()).segment();
-    return receipt;
-  };
   try {
-    return send();
+    return copy_file(node, charge, command, task);
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) throw;
   }
   const std::vector<pb::FileInfo> layers = node.store.layers_of(command.name());
   const Charge whole{charge.job, Counter::kMirror};
   if (layers.size() == 1 || layers[1].name().kind() == pb::KIND_LAYER) {
-    // Flattened here, it can go as a tight copy. But a last copy must also leave a disk that takes no writes.
+    // Flattened here, the two copies are alike. But a last copy must also leave a disk that takes no writes.
     try {
       flatten_stored(node, command.name(), check);
     } catch (const Error& error) {
       if (error.fault() != Fault::kDisk) throw;
-      return send_flattened({node, command, whole, check});
+      return send_flattened(node, whole, command, check);
     }
     return copy_stored_file(node, whole, command, task);
   }
   pb::CopyFile parent = command;
   *parent.mutable_name() = layers[1].name();
   copy_stored_file(node, whole, parent, task);
-  return send();
+  return copy_file(node, charge, command, task);
 }
 
 }  // namespace
 
 pb::Written write_upload(NodeContext& node, const pb::WriteFile& request) {
-  if (request.data().empty()) node.abandoned_uploads.add(request.upload());
+  if (gives_up(request)) node.abandoned_uploads.add(request.upload());
+  const auto model = KeyModel::find(request.model_id());
+  if (model) write_page(node, request, model->empty() ? request.data() : model->stored());
   pb::Written written;
-  if (!request.repacked()) {
-    write_page(node, request, request.data());
-  } else if (const auto restored = node.restorer.restore(request.upload(), request.data())) {
-    write_page(node, request, *restored);
-  } else {
-    written.set_not_restored(true);
-  }
+  written.set_lacks_model(!model);
   return written;
 }
 
 pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
-  node.restorer.close(request.upload());
   const Draft draft(upload_path(node, request.upload()));
   File file = File::open(draft.path());
   if (file.size() != request.bytes()) fail(Fault::kCorrupt, "{} arrived cut short", draft.path().string());
   if (request.name().kind() == pb::KIND_SOURCE) fail(Fault::kUsage, "a source cannot be uploaded");
-  if (request.has_parcel()) {
-    store_parcel(node, KeyFile(std::move(file)), request);
+  if (request.is_parcel()) {
+    store_parcel(node, KeyFile(std::move(file)), request.name());
   } else {
     check_written(std::move(file), request.name().kind());
+    // With its model loaded, the next file of that table can come without.
+    if (request.name().kind() != pb::KIND_CHUNK) KeyFile(File::open(draft.path())).key_model();
     node.store.publish(draft.path(), request.name());
   }
   pb::Receipt receipt = node.receipt(request.name());
@@ -116,7 +141,7 @@ pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFil
     node.store.claim(command.name(), command.digest());
     node.store.check(command.name());
   }
-  const auto copy = node.store.info(command.name()).segment().has_parent() ? copy_delta : copy_whole;
+  const auto copy = node.store.info(command.name()).segment().has_parent() ? copy_delta : copy_file;
   // The target checks what it gets, so the damage that it finds may be here.
   return node.store.check_on_failure(command.name(), [&] { return copy(node, charge, command, task); });
 }
@@ -140,7 +165,6 @@ void claim_file(NodeContext& node, const pb::ClaimFile& claim) {
 
 void drop_upload(NodeContext& node, uint64_t upload) {
   node.abandoned_uploads.add(upload);
-  node.restorer.close(upload);
   const Draft discarded(upload_path(node, upload));
 }
 

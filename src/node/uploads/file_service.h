@@ -6,7 +6,7 @@ namespace prefixsort {
 
 // Uploads and copies of a node's stored files.
 
-// A page without data gives the upload up.
+inline bool gives_up(const pb::WriteFile& page) { return page.data().empty() && page.model_id() == 0; }
 pb::Written write_upload(NodeContext& node, const pb::WriteFile& request);
 pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request);
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task);

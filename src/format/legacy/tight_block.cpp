@@ -13,12 +13,11 @@
 //
 // The checksum shows that the model gave back the very keys that went in.
 
-#include "format/tight_block.h"
+#include "format/legacy/tight_block.h"
 
 #include <utility>
 
 #include "base/borrowed.h"
-#include "base/byte_buffer.h"
 #include "base/checksum.h"
 #include "base/cpu.h"
 #include "format/cdx_fold.h"
@@ -29,67 +28,23 @@
 namespace prefixsort {
 namespace {
 
-// Longer keys would take too much memory at both ends.
 constexpr size_t kMostStreamBytes = 256 << 10;
 
 // No key has it.
 constexpr char kPackedKeyMark = '\n';
 
-template <typename Buffer>
 struct Streams {
-  Buffer counts;
-  Buffer lcps;
-  Buffer text;
+  std::string counts;
+  std::string lcps;
+  std::string text;
   bool is_folded = false;
   uint64_t body_checksum = 0;
 };
 
-// Returns false if it had to stop early.
-[[gnu::always_inline]] inline bool take_apart(std::string_view stored_block, Streams<ByteBuffer>& streams) {
-  streams.counts.clear();
-  streams.lcps.clear();
-  streams.text.clear();
-  BlockDecoder keys;
-  keys.load(stored_block);
-  streams.body_checksum = checksum(keys.body());
-  const bool is_folded = streams.is_folded = is_cdx_line(keys.entry().key);
-  streams.counts.add_varint(keys.entry().count);
-  for (int64_t last_lcp = 0; keys.next();) {
-    const Entry entry = keys.entry();
-    const size_t used_bytes =
-        computed(streams.text.size()) + computed(streams.lcps.size()) + streams.counts.size();
-    if (used_bytes + entry.key.size() + kMaxNumberBytesPerKey > kMostStreamBytes) return false;
-    streams.counts.add_varint(entry.count);
-    const int64_t step = entry.lcp - std::exchange(last_lcp, entry.lcp);
-    streams.lcps.add_varint((2 * step) ^ (step >> 63));
-    const size_t suffix_bytes = entry.key.size() - entry.lcp;
-    char* out = streams.text.extend(suffix_bytes + 2);
-    if (is_folded) {
-      out = write_folded(entry.key, entry.lcp, out);
-    } else {
-      copy_text(keys.suffix(), std::exchange(out, out + suffix_bytes));
-    }
-    *out++ = '\n';
-    streams.text.end_at(out);
-  }
-  return true;
-}
-
 [[noreturn]] void fail_to_loosen() { fail(Fault::kCorrupt, "a tight block does not give its keys back"); }
 
-// A long line would otherwise be a thirtieth of its block.
-std::string packed_first_key(std::string_view key, const TextModel& model) {
-  if (key.size() >= kMostStreamBytes) return std::string(key);
-  std::string folded;
-  append_folded(key, 0, folded);
-  std::string packed(1, kPackedKeyMark);
-  packed += bytes_of(static_cast<uint32_t>(checksum(key)));
-  pack(folded, Codec::kSmall, packed, &model);
-  return packed.size() < key.size() ? packed : std::string(key);
-}
-
 // Only folded keys need what comes before their suffixes. The body's checksum finds any LCP that is wrong.
-[[gnu::always_inline]] inline void put_together(Streams<std::string>& streams, std::string_view first_key,
+[[gnu::always_inline]] inline void put_together(Streams& streams, std::string_view first_key,
                                                 BlockEncoder& block) {
   using Bytes = text::Window<uint64_t>;
   const size_t text_bytes = streams.text.size();
@@ -119,26 +74,6 @@ std::string packed_first_key(std::string_view key, const TextModel& model) {
 
 }  // namespace
 
-void append_tightened(std::string_view stored_block, const TextModel& model, std::string& out) {
-  const BlockParts parts = parts_of(stored_block);
-  Borrowed<Streams<ByteBuffer>> borrowed;
-  auto& streams = *borrowed;
-  const size_t start = out.size();
-  if (parts.packed_body.size() <= kMostStreamBytes && run_fastest<take_apart>(stored_block, streams)) {
-    append_block(parts.first_ordinal, packed_first_key(parts.first_key, model), out, [&] {
-      out += kForeignMethod;
-      out += bytes_of(streams.body_checksum);
-      out += static_cast<char>(streams.is_folded);
-      pack_sized(streams.counts.view(), Codec::kNumbers, out);
-      pack_sized(streams.lcps.view(), Codec::kNumbers, out);
-      pack(streams.text.view(), Codec::kSmall, out, &model);
-    });
-    if (out.size() - start < stored_block.size()) return;
-  }
-  out.resize(start);
-  out += stored_block;
-}
-
 bool is_tight_block(std::string_view stored_block) {
   return parts_of(stored_block).packed_body.starts_with(kForeignMethod);
 }
@@ -154,9 +89,9 @@ std::string loosened_first_key(std::string_view stored_key, const TextModel& mod
   return key;
 }
 
-void append_loosened(std::string_view tight_block, const TextModel& model, Codec codec, std::string& out) {
+void append_loosened(std::string_view tight_block, const TextModel& model, std::string& out) {
   const BlockParts parts = parts_of(tight_block);
-  Borrowed<Streams<std::string>> borrowed;
+  Borrowed<Streams> borrowed;
   auto& streams = *borrowed;
   ByteReader fields(parts.packed_body.substr(1));
   streams.body_checksum = take_record<uint64_t>(fields);
@@ -169,15 +104,7 @@ void append_loosened(std::string_view tight_block, const TextModel& model, Codec
   BlockEncoder block(std::max(streams.text.size(), streams.counts.size() + (7 * streams.lcps.size())),
                      parts.first_ordinal);
   run_fastest<put_together>(streams, loosened_first_key(parts.first_key, model), block);
-  if (checksum(block.finish_block(codec, out)) != streams.body_checksum) fail_to_loosen();
-}
-
-void append_model_sample(std::string_view stored_block, size_t most_bytes, std::string& sample) {
-  Borrowed<Streams<ByteBuffer>> borrowed;
-  auto& streams = *borrowed;
-  run_fastest<take_apart>(stored_block, streams);
-  const std::string_view text = streams.text.view();
-  sample += text.substr(0, text.rfind('\n', most_bytes) + 1);
+  if (checksum(block.finish_block(Codec::kNone, out)) != streams.body_checksum) fail_to_loosen();
 }
 
 }  // namespace prefixsort

@@ -1,4 +1,4 @@
-#include "format/model_cache.h"
+#include "format/legacy/model_cache.h"
 
 #include <algorithm>
 #include <list>

@@ -1,0 +1,107 @@
+#include "client/read_lines.h"
+
+#include <future>
+
+#include "client/table_cursor.h"
+#include "sorter/crew.h"
+
+namespace prefixsort {
+namespace {
+
+class LineBuffer {
+ public:
+  LineBuffer(size_t bytes, WriteLines write) : bytes_(bytes), write_(std::move(write)) {}
+
+  void add(std::string_view key, uint64_t count) {
+    for (; count > 0; --count) {
+      if (used_ + key.size() >= bytes_) [[unlikely]]
+        flush();
+      if (key.size() < bytes_) [[likely]] {
+        used_ += key.copy(&text_[used_], key.size());
+      } else {
+        write_(key);
+      }
+      text_[used_++] = '\n';
+    }
+  }
+  void flush() {
+    if (used_ > 0) write_({text_.get(), std::exchange(used_, 0)});
+  }
+
+ private:
+  size_t bytes_;
+  WriteLines write_;
+  // NOLINTNEXTLINE(*-avoid-c-arrays): pages that are never used stay untouched
+  std::unique_ptr<char[]> text_ = std::make_unique_for_overwrite<char[]>(bytes_);
+  size_t used_ = 0;
+};
+
+// Each thread takes a batch, decodes it, and waits for the batch before to be written. A failure is passed on
+// in the same way, so all that came before it is written and nothing after it.
+void read_in_parallel(OpenTable& table, BlockStream& stream, bool as_stored, RangeCheck& check,
+                      const WriteLines& write, size_t threads) {
+  constexpr size_t kBufferBytes = 8 << 20;
+  std::mutex fetching;
+  std::shared_future<void> last_written;
+  std::atomic<bool> ended = false;
+  constexpr size_t kMostThreads = 12;  // more would wait for the one that writes
+  Crew().run(std::min(threads, kMostThreads), [&] {
+    std::shared_future<void> turn;
+    const auto await_turn = [&] {
+      if (turn.valid()) turn.get();
+    };
+    LineBuffer lines(kBufferBytes, [&](std::string_view piece) {
+      await_turn();
+      write(piece);
+    });
+    for (BatchCursor batch(table, as_stored);;) {
+      std::unique_lock lock(fetching);
+      if (ended) return;
+      std::promise<void> written;
+      turn = std::exchange(last_written, written.get_future());
+      try {
+        if (!batch.load(stream)) ended = true;
+        lock.unlock();
+        while (batch.next()) lines.add(batch.entry().key, batch.entry().count);
+        await_turn();
+        check.add(batch);
+        lines.flush();
+        written.set_value();
+      } catch (...) {
+        ended = true;
+        written.set_exception(std::current_exception());
+        throw;
+      }
+    }
+  });
+}
+
+}  // namespace
+
+Totals read_lines(OpenTable& table, ReadOptions options, const WriteLines& write, size_t threads,
+                  uint64_t limit) {
+  constexpr size_t kPieceBytes = 64 << 10;
+  constexpr size_t kBatchesOfSmallRead = 3;
+  const bool may_share = threads > 1 && limit == UINT64_MAX;
+  const bool as_stored = options.as_stored;
+  BlockStream stream(table, std::move(options));
+  RangeCheck check(table);
+  LineBuffer lines(kPieceBytes, write);
+  BatchCursor batch(table, as_stored);
+  for (size_t batches = 1; limit > 0 && batch.load(stream); ++batches) {
+    while (limit > 0 && batch.next()) {
+      const uint64_t count = std::min(batch.entry().count, limit);
+      lines.add(batch.entry().key, count);
+      limit -= count;
+    }
+    check.add(batch);
+    if (!may_share || batches < kBatchesOfSmallRead) continue;
+    lines.flush();
+    read_in_parallel(table, stream, as_stored, check, write, threads);
+    break;
+  }
+  lines.flush();
+  return check.totals();
+}
+
+}  // namespace prefixsort

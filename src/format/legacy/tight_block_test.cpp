@@ -1,0 +1,73 @@
+#include "format/legacy/tight_block.h"
+
+#include <gtest/gtest.h>
+
+#include "base/test_folder.h"
+#include "format/record_file.h"
+#include "format/text_model.h"
+
+namespace prefixsort {
+namespace {
+
+// Tight files are kept for years, so the text model must go on reading them as it does today. This one has
+// phrases, folds, copies, identifiers and spelled words.
+class TightFile : public testing::Test {
+ protected:
+  TightFile() {
+#pragma clang diagnostic ignored "-Wc23-extensions"
+    // NOLINTNEXTLINE(*-avoid-c-arrays): its size is the file's
+    static constexpr unsigned char kStored[] = {
+#embed "test_tight_file.bin"
+    };
+    File::create(path_).write_at(0, {reinterpret_cast<const char*>(kStored), sizeof kStored});
+  }
+
+  static Totals totals_of(auto keys) {
+    Totals totals;
+    while (keys.next()) totals.add(keys.entry().key, keys.entry().count);
+    return totals;
+  }
+
+  TestFolder folder_;
+  Path path_ = folder_.new_path();
+};
+
+TEST_F(TightFile, IsRead) {
+  const KeyFile file(File::open(path_));
+  file.check();
+  EXPECT_EQ(totals_of(KeyFileCursor(file)), (Totals{411, 111350, 0xfb8231fe25d128c2}));
+}
+
+// Past the block's own checksum, as a faulty codec would be.
+TEST_F(TightFile, NeverGivesWrongKeys) {
+  const KeyFile file(File::open(path_));
+  const TextModel model(file.record(Section::kMetadata, file.records(Section::kMetadata)));
+  const auto [begin, end] = file.extent(0);
+  const std::string tight = read_file(path_).substr(begin, end - begin);
+  ASSERT_TRUE(is_tight_block(tight));
+  std::string buffer;
+  const Totals expected = totals_of(BlockCursor(file.view_block(0, buffer)));
+  for (size_t bit = 8 * kBlockHeaderBytes; bit < 8 * tight.size(); bit += 7) {
+    std::string damaged = tight;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
+    try {
+      append_loosened(damaged, model, buffer.erase());
+      EXPECT_EQ(totals_of(BlockCursor(buffer)), expected) << bit;
+    } catch (const Error& error) {
+      EXPECT_EQ(error.fault(), Fault::kCorrupt);
+    }
+  }
+}
+
+TEST_F(TightFile, TheCheckFindsDamageAnywhere) {
+  const std::string sound = read_file(path_);
+  for (size_t at = 0; at < sound.size(); at += sound.size() - at > 600 ? 101 : 1) {
+    std::string damaged = sound;
+    damaged[at] ^= 3;  // which also turns version 2 into 1
+    File::create(path_).write_at(0, damaged);
+    EXPECT_THROW(KeyFile(File::open(path_)).check(), Error) << at;
+  }
+}
+
+}  // namespace
+}  // namespace prefixsort
