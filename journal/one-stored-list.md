@@ -45,3 +45,17 @@ These were weighed on paper against the cases, and not built.
 
 A rewrite within a file system's tick leaves the times as they were, so a reader waits for the tick to end. 0.7.0 judged that by its own clock, and `server-clock-behind` committed a blend.
 A tick that had begun when a state was seen has ended one tick later on any clock, so readers now wait for that: 10 ms after the listing, or up to 2 s where times have whole seconds.
+
+## Measured
+
+Four nodes of 64 MiB and one thread, on a machine whose 32 cores had a load of over 60, so times are rough.
+
+| Job | Result |
+|---|---|
+| A million one-byte `--local` files | 26 s, 4.9 MB of `load`, 26 KB of `sort`, at most 22 MiB a node |
+| The same with `--shared`, on tmpfs, where every node also reads every file | 103 s, no `load`, 22 KB of `sort`, at most 22 MiB a node |
+| Four small files, `--shared`, median of 61 | 149 ms; 0.7.0 took 146 |
+| The same, `--local` | 185 ms; 0.7.0 took 181 |
+
+The first version took 173 ms to 0.7.0's 155 on the last job. Two changes closed that gap, and were only measured together: of two equal walks the first is kept, so its tick has passed sooner,
+and an old list is deleted before the new one gets its name, since ext4 flushes a file that is renamed over another.

@@ -4,7 +4,7 @@ import gzip
 import re
 
 import pytest
-from cluster_fixture import freeze_when
+from cluster_fixture import freeze_when, wait_until
 from placed_input import deal, place, report_of
 from sorted_keys import as_lines, read, submit, table_names, urls
 
@@ -100,3 +100,4 @@ def test_a_file_that_arrives_later_is_left_for_the_next_job(cluster):
     inputs = [(node["input_files"], node["input_bytes"]) for node in report_of(cluster, job)["per_node"]]
     *shares, last = deal(KEYS, 4)
     assert inputs == [(1, len(as_lines(share))) for share in shares] + [(2, len(as_lines(last + BALLAST)))]
+    wait_until(lambda: not list(cluster.folder.glob("n*/lists/*")), "the job's lists to go")

@@ -12,6 +12,12 @@ namespace {
 // Among steady arrivals, a file is missed only if it moves during each walk but the last.
 constexpr int kMostWalks = 5;
 
+// Of two such listings the first is kept, since readers wait for a tick from when its files were seen.
+bool is_repeat(const Listing& first, const Listing& second) {
+  return first.fingerprint() == second.fingerprint() && first.changes() == second.changes() &&
+         first.unmatched() == second.unmatched();
+}
+
 // A new link may stand for it in a listing.
 bool is_in_place(const ListedFile& file) {
   const std::optional<FileState> state = is_s3_url(file.path) ? std::nullopt : state_of(file.path);
@@ -38,12 +44,12 @@ std::string find_leaver(const Listing& earlier, const Listing& later, uint64_t b
 Listing settle_listing(const std::function<Listing()>& walk, const std::optional<Listing>& earlier) {
   const uint64_t began_ns = unix_ns();
   Listing last = walk();
-  if (last.is_one_look() || (earlier && earlier->fingerprint() == last.fingerprint())) return last;
+  if (earlier && is_repeat(*earlier, last)) return *earlier;
+  if (last.is_one_look()) return last;
   std::string leaver;
   for (int walks = 2;; ++walks) {
     Listing later = walk();
-    if (later.fingerprint() == last.fingerprint() && later.folder_times() == last.folder_times())
-      return later;
+    if (is_repeat(last, later) && later.folder_times() == last.folder_times()) return last;
     if (leaver.empty()) leaver = find_leaver(last, later, began_ns);
     if (walks == kMostWalks) break;
     last = std::move(later);

@@ -24,7 +24,9 @@ void ListStore::write(uint64_t job, NodeId node, const FileList& list) {
     const File file = File::create(draft.path());
     for (uint64_t at = 0; at < list.end(); at += kPageBytes)
       file.write_at(at, list.read_bytes(at, kPageBytes));
-    std::filesystem::rename(draft.path(), folder_of(job) / std::to_string(node));
+    const Path path = folder_of(job) / std::to_string(node);
+    try_to_delete(path);  // ext4 flushes a file that is renamed over another
+    std::filesystem::rename(draft.path(), path);
   } catch (const std::runtime_error& error) {
     log("list_not_stored", "{}", error.what());
   }
