@@ -36,11 +36,11 @@ The trial had 40,000 random expressions, made mostly of awkward syntax, on up to
 
 - Syntax that only PCRE2 has, such as recursion, and flags other than `i` and `s` are now refused.
 - Whether a plain filter that does not compile was meant as text cannot be known. It is text if it has no sign of an expression, such as `*` or `|`, and is then answered as pywb would. Text with such a sign must be escaped.
-- `~original:a.*` is text, as in OpenWayback and OutbackCDX, although pywb would take it for an expression.
+- `~original:a.*` is text to OpenWayback and OutbackCDX, and an expression to pywb. With a sign of an expression it gets a 400 that says what to send. Matching either way would be wrong for one of them.
 
 ## A tester's try
 
 A model that did not write the rule sent some 75 filters to this program and to 0.7.0. It wrote them in the style of the clients' manuals, and ran no client. The usual ones, such as `!statuscode:[45]..`, `!mimetype:warc/revisit` and `~url:.*\.php$`, are answered as before, and no filter that both answer gave another count. Nothing was changed.
 
 Seventeen rarer ones now get a 400. The likeliest are the texts `mime:*/*` and `urlkey:org,example)/a?b[0]=1`, Python's `[^[]`, Java's `[-\p{Alnum}]`, and Java's `\b` on a URL that is not ASCII.
-`~mimetype:text/.*` still matches nothing without a word, by the last limit above.
+`~mimetype:text/.*` matched nothing without a word, which led to the last limit above.

@@ -85,7 +85,7 @@ def search(api, table, query):
         ("url=example.org&from=2013&collapseTime=2", [1, 2]),  # the 200 is better than the earlier 302
         ("url=example.org/*&collapse=urlkey&collapse=mime", [0, 6, 7, 8]),
         ("url=example.org/*&filter=~mimetype:plain", [6]),
-        ("url=example.org/*&filter=~mimetype:t.*", []),
+        ("url=example.org/*&filter=~mimetype:t.xt", []),
         ("url=example.org/*&filter=~!urlkey:)/a", range(5)),
         ("url=example.org/*&filter=~mime:plain", []),
         ("url=example.org&limit=-1", [4]),
@@ -140,6 +140,9 @@ def test_output(api, kind):
         ("fl=url,original", "twice"),
         ("output=link", "link"),
         ("filter=~url:(", "regular expression"),
+        ("filter=~mimetype:text/.*", "Leave out the ~"),
+        ("filter=~!mime:^text", "Leave out the ~"),
+        ("filter=~urlkey:a|b&showResumeKey=true&limit=1", "Leave out the ~"),
         ("filter=4:200", "number"),
         ("collapse=timestamp:x", "collapse"),
         ("url=example.com", "twice"),

@@ -41,6 +41,12 @@ CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(t
   if (is_digits(field_)) fail(Fault::kUsage, "the filter '{}' must name its field, not number it", text_);
   is_from_wayback |= pywb_name(field_) != field_;
   contains_ = !equals_ && has_tilde == is_from_wayback;
+  if (has_tilde && contains_ && has_signs_of_expression(wanted_))
+    fail(Fault::kUsage,
+         "the filter '{}' looks like a regular expression, but wayback looks for the text after a ~. Leave "
+         "out "
+         "the ~, and match the whole field, as in mimetype:text/.* or, for the text a*, original:.*a\\*.*",
+         text_);
   if (equals_ || (has_tilde && contains_)) return;
   try {
     pattern_.emplace(wanted_, has_tilde ? Dialect::kPython : Dialect::kJava);
