@@ -44,3 +44,10 @@ A node therefore opens each folder on the way before it says that a mark is abse
 - Each node gets two small calls an export, and makes one `stat` or HEAD a part.
 - Three cases demanded a first export's success among machines that differ. They now accept a clear failure there, name the root, and then demand all that they did. The control of a fourth names it too.
 - Nothing detects it if every machine that answers is stale in the same way: at the first export, if those are most machines, or after a copy, if they are two.
+
+## A tester's try
+
+A model that did not write the rule read the four changed cases. Each gives up success only where two places look alike, and demands it once the root is named.
+
+It then moved three machines of five to a new server, without `output-root set`. With a copy on a full server, the export failed clearly. With an empty server, or a copy that hangs, it went to the old one
+and exited 0. That is open, as `two-machines-keep-replaced-root`. The record could say how many machines saw the root, and an export could need most of them. That was not built.
