@@ -59,3 +59,25 @@ Four nodes of 64 MiB and one thread, on a machine whose 32 cores had a load of o
 
 The first version took 173 ms to 0.7.0's 155 on the last job. Two changes closed that gap, and were only measured together: of two equal walks the first is kept, so its tick has passed sooner,
 and an old list is deleted before the new one gets its name, since ext4 flushes a file that is renamed over another.
+
+## A tester's try
+
+A model that did not write the rule found four wrong commits on five machines. Release 0.7.0 got all four right.
+
+| Case | Cause | Now |
+|---|---|---|
+| `unfinished-copies-commit-short` | The times of two copies of a folder passed for proof, but the unfinished copy is the newer | A file is left out only on the times of one folder: the same inode, and a file in it with the same inode and time of change |
+| `one-stale-path-list-adds-file`, `one-mount-doubles-linked-file` | A machine agreed to any listed file that exists, so the one with the longest list won | A second walk must give the file. Demanding that of objects too failed `stale-s3-minority-commits-short`, so they need it only under a list of paths |
+| `two-old-copies-commit-emptied-folder` | Two that agreed stood against any number that lacked a file | Those count as passed over |
+
+`fuller-stale-view-fails-busy-job` and `expiring-view-of-rolling-input-fails-job` made their stale views with `cp -a`, which looks like the one finished copy. They now use a snapshot of the disk, and still demand a commit.
+
+These held, before those fixes:
+
+- 55 `--local` and 39 `--shared` jobs on 15,000 files, while up to 100 more arrived a second. In most, the leader, any one node or all five were killed within 0.8 s. Each committed every earlier key once.
+- A million files on four nodes of 64 MiB, on a busy machine. `--shared` took 51 s (0.7.0: 48) and no `load` bytes; `--local` took 34 s (39) and 6.3 MB. No node passed 31 MiB.
+  With `--local` where each node sees all million, the run was stopped at 120 s (0.7.0 took 114).
+
+The cases that now accept a clear failure have views that nothing settles, or, in `new-file-fails-waiting-local-job`, a file that grows before the input is fixed. `two-stale-machines-confirm-each-other` no longer
+waits for the failure, but `two-stale-witnesses-fail-shared-job` does. The other changed tests move a trigger to where the input is now fixed, or follow the new counter or message.
+At its old count of walks, the trigger of `file-moved-in-second-look-is-lost` no longer fires.

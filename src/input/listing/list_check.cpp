@@ -1,5 +1,7 @@
 #include "input/listing/list_check.h"
 
+#include <algorithm>
+
 #include "base/disk_call.h"
 #include "input/file_status.h"
 #include "s3/client.h"
@@ -34,19 +36,26 @@ std::optional<ListedFile> look_up(const std::string& path) {
 
 class Checker {
  public:
-  explicit Checker(const Listing& list) : folders_(list.folders()), has_folder_(folders_.next()) {}
+  Checker(const Listing& list, const Listing& view, bool is_view_older)
+      : has_path_list_(view.has_path_list()),
+        is_view_older_(is_view_older),
+        folders_(list.folders()),
+        has_folder_(folders_.next()) {}
 
   // In order of path.
   void compare(const ListedFile* listed, const ListedFile* seen) {
     const std::string& path = (listed != nullptr ? listed : seen)->path;
     enter_folders_of(path);
-    if (listed != nullptr && seen != nullptr && is_alike(*listed, *seen)) return note_common(*listed);
+    if (listed != nullptr && seen != nullptr && is_alike(*listed, *seen)) return note_common(*listed, *seen);
     if (check_.verdict == kObjects) return;
     const std::optional<ListedFile> own = look_up(path);
+    // Objects have no links, so one that matches a pattern need only exist.
+    const bool is_input_here = seen != nullptr || (is_s3_url(path) && !has_path_list_);
     if (listed == nullptr && !own) {
-      check_.has_leavers = true;
-    } else if (listed != nullptr && own && is_alike(*listed, *own)) {
-      note_common(*listed);
+      has_leavers_ = true;
+    } else if (listed != nullptr && own && is_alike(*listed, *own) && (is_input_here || is_view_older_)) {
+      has_arrivals_ |= !is_input_here;
+      note_common(*listed, *own);
     } else if (is_s3_url(path)) {
       note(kObjects, path);
     } else if (listed != nullptr && own && own->inode == listed->inode && is_older(*own, *listed)) {
@@ -55,6 +64,11 @@ class Checker {
       (own ? open_.back().unlisted : open_.back().absent) = path;
     }
   }
+
+  // A file of the view is gone, and may have been moved past the lister's walks.
+  bool has_leavers() const { return has_leavers_; }
+  // A listed file is here, and not in the view.
+  bool has_arrivals() const { return has_arrivals_; }
 
   ListCheck finish() {
     while (!open_.empty()) leave_folder();
@@ -65,9 +79,10 @@ class Checker {
   struct Folder {
     ListedFile listed;
     // Both sides have a file in it. A bare mount point has the path of what belongs there, and any time.
-    bool is_same_here = false;
-    std::string unlisted;  // a file that this machine has, and the list lacks
-    std::string absent;    // a listed one that this machine lacks
+    bool has_common_file = false;
+    bool has_same_file = false;  // and not a copy each
+    std::string unlisted;        // a file that this machine has, and the list lacks
+    std::string absent;          // a listed one that this machine lacks
   };
 
   void note(ListCheck::Verdict verdict, const std::string& file) {
@@ -75,9 +90,12 @@ class Checker {
       std::tie(check_.verdict, check_.file) = std::tie(verdict, file);
   }
 
-  void note_common(const ListedFile& file) {
-    for (Folder& folder : open_)
-      folder.is_same_here |= !folder.listed.path.empty() && folder.listed.device == file.device;
+  void note_common(const ListedFile& listed, const ListedFile& own) {
+    for (Folder& folder : open_) {
+      if (folder.listed.path.empty() || folder.listed.device != listed.device) continue;
+      folder.has_common_file = true;
+      folder.has_same_file |= own.inode == listed.inode && own.changed_ns == listed.changed_ns;
+    }
   }
 
   void enter_folders_of(const std::string& path) {
@@ -91,11 +109,17 @@ class Checker {
     const Folder folder = std::move(open_.back());
     open_.pop_back();
     if (folder.unlisted.empty() && folder.absent.empty()) return;
-    const std::optional<ListedFile> own = folder.is_same_here ? look_up(folder.listed.path) : std::nullopt;
-    note(own && is_older(*own, folder.listed) ? kIsBehind : kObjects, folder.unlisted);
+    const std::optional<ListedFile> own = folder.has_common_file ? look_up(folder.listed.path) : std::nullopt;
+    // Of two copies of a folder, the unfinished one has the later times.
+    const bool is_same = own && folder.has_same_file && own->inode == folder.listed.inode;
+    note(is_same && is_older(*own, folder.listed) ? kIsBehind : kObjects, folder.unlisted);
     note(own && is_older(folder.listed, *own) ? kObjects : kIsBehind, folder.absent);
   }
 
+  const bool has_path_list_;
+  const bool is_view_older_;
+  bool has_leavers_ = false;
+  bool has_arrivals_ = false;
   FileList::Reader folders_;
   bool has_folder_;
   std::vector<Folder> open_{
@@ -105,10 +129,18 @@ class Checker {
 
 }  // namespace
 
-ListCheck check_list(const Listing& list, const Listing& view) {
-  Checker checker(list);
-  list.join(view, std::bind_front(&Checker::compare, &checker));
-  return checker.finish();
+ListCheck check_list(const Listing& list, const Listing& view, const std::function<Listing()>& walk) {
+  Checker first(list, view, true);
+  list.join(view, std::bind_front(&Checker::compare, &first));
+  ListCheck check = first.finish();
+  if (check.verdict == kObjects || (!first.has_leavers() && !first.has_arrivals())) return check;
+  // What seems to have arrived may be a file that no walk here gives: a link, or one that its list of paths
+  // lacks.
+  Checker second(list, view, false);
+  list.join(walk(), [&](const ListedFile* listed, const ListedFile* seen) {
+    if (listed != nullptr || first.has_leavers()) second.compare(listed, seen);
+  });
+  return std::ranges::max(check, second.finish(), {}, &ListCheck::verdict);
 }
 
 }  // namespace prefixsort

@@ -7,18 +7,18 @@ namespace prefixsort {
 // What one machine makes of another's list of shared files.
 struct ListCheck {
   enum class Verdict : uint8_t {
-    kAgrees,    // it finds every listed file, and has seen no other that is still there
+    kAgrees,    // it sees every listed file, and has seen no other that is still there
     kIsBehind,  // it cannot find a listed file, or it has another and is proved to be out of date
     kObjects,   // the list may lack a file, or is proved to be out of date
   };
   Verdict verdict = Verdict::kAgrees;
-  std::string file;          // on which they differ
-  bool has_leavers = false;  // a file of the view is gone, and may have been moved past the lister's walks
+  std::string file;  // on which they differ
 };
 
 // `view` is what this machine has listed, before the list was made, so a file that has arrived since is in
 // neither or only in the list. Each file on which they differ is looked up again, past any cached listing. If
 // they still differ, the only proof is the time of one and the same file or folder, as each side sees it.
-ListCheck check_list(const Listing& list, const Listing& view);
+// If files may have come or gone since the view, `walk` takes a new one.
+ListCheck check_list(const Listing& list, const Listing& view, const std::function<Listing()>& walk);
 
 }  // namespace prefixsort

@@ -11,6 +11,10 @@ class ListCheckTest : public InputTest {
  protected:
   Listing walk() const { return {{folder_ / "*/*"}, {folder_}, folder_}; }
 
+  ListCheck check_here(const Listing& list, const Listing& view) const {
+    return check_list(list, view, [this] { return walk(); });
+  }
+
   // As a machine lists it that lacks one file, and whose folders are so much newer.
   Listing list_elsewhere(const std::string& lacking, int64_t newer_ns) const {
     const Listing own = walk();
@@ -36,33 +40,33 @@ TEST_F(ListCheckTest, ArrivalsBeforeAndAfterTheListChangeNothing) {
   write("three/d", "d");
   const Listing list = walk();
   write("one/e", "e");
-  EXPECT_EQ(check_list(list, view).verdict, kAgrees);
+  EXPECT_EQ(check_here(list, view).verdict, kAgrees);
 }
 
 TEST_F(ListCheckTest, OnlyANewerFolderExcusesAListThatLacksAFile) {
   for (const int64_t newer_ns : {-1, 0, 1}) {
-    const ListCheck check = check_list(list_elsewhere("one/b", newer_ns), walk());
+    const ListCheck check = check_here(list_elsewhere("one/b", newer_ns), walk());
     EXPECT_EQ(check.verdict, newer_ns > 0 ? kIsBehind : kObjects);
     EXPECT_EQ(check.file, second_);
   }
 }
 
 TEST_F(ListCheckTest, ABareMountPointProvesNothingHoweverNew) {
-  EXPECT_EQ(check_list(list_elsewhere("two/c", 1'000'000), walk()).verdict, kObjects);
+  EXPECT_EQ(check_here(list_elsewhere("two/c", 1'000'000), walk()).verdict, kObjects);
 }
 
 TEST_F(ListCheckTest, AMachineThatLacksAListedFileObjectsOnlyWithANewerFolder) {
   const Listing older = list_elsewhere("none", -1'000'000'000'000);
   const Listing newer = list_elsewhere("none", 1'000'000'000'000);
   std::filesystem::remove(second_);
-  EXPECT_EQ(check_list(older, walk()).verdict, kObjects);
-  EXPECT_EQ(check_list(newer, walk()).verdict, kIsBehind);
+  EXPECT_EQ(check_here(older, walk()).verdict, kObjects);
+  EXPECT_EQ(check_here(newer, walk()).verdict, kIsBehind);
 }
 
 TEST_F(ListCheckTest, AFileThatHasMovedPastTheListerIsNoticed) {
   const Listing view = walk();
   std::filesystem::rename(second_, folder_ / "two/b");
-  EXPECT_TRUE(check_list(list_elsewhere("two/b", 0), view).has_leavers);
+  EXPECT_EQ(check_here(list_elsewhere("two/b", 0), view).verdict, kObjects);
 }
 
 }  // namespace

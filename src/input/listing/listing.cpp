@@ -65,6 +65,7 @@ struct Listing::State {
   uint64_t folder_times = 0;
   uint64_t object_looks = 0;
   uint64_t newest_change_ns = 0;
+  bool has_path_list = false;
   std::string unmatched;
 
   uint64_t weight() const { return bytes + files * kWeightPerFile; }
@@ -168,6 +169,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
       state->object_looks += for_each_object(pattern, state->roots, add_object);
     else
       for_each_match(pattern, state->roots, add_file, add_folder);
+    state->has_path_list |= pattern.starts_with(kPathListMark);
     if (!matched) state->unmatched = pattern;
   }
   ListedFile numbered;
@@ -194,6 +196,7 @@ uint64_t Listing::fingerprint() const { return state_->fingerprint; }
 uint64_t Listing::changes() const { return state_->changes; }
 uint64_t Listing::folder_times() const { return state_->folder_times; }
 bool Listing::is_one_look() const { return state_->folder_times == 0 && state_->object_looks <= 1; }
+bool Listing::has_path_list() const { return state_->has_path_list; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
 

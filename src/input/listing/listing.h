@@ -40,6 +40,8 @@ class Listing {
   uint64_t changes() const;       // of every inode's time of change
   uint64_t folder_times() const;  // of the folders that were read
   bool is_one_look() const;       // so nothing can have moved past it
+  // Whether its walk has read a list of paths.
+  bool has_path_list() const;
   uint64_t newest_change_ns() const;
   std::string describe() const;          // the first few names, and how many more
   const std::string& unmatched() const;  // a pattern that matches no file, or nothing

@@ -131,23 +131,24 @@ std::optional<pb::ListedInput> SharedSurvey::judge() {
   const auto name = [&](const Witness* one) { return job_.world.nodes.at(one->node).name; };
   std::vector<NodeId> agreed;
   std::set<NodeId> hung;
-  size_t silent = 0;
+  size_t others = 0;
   const Witness* differing = nullptr;
   const Witness* unheard = nullptr;
   for (const Witness& one : witnesses_ | std::views::values) {
     if (one.verdict == pb::ListedInput::AGREES) {
       agreed.push_back(one.node);
     } else if (one.verdict) {
+      ++others;
       if (differing == nullptr || one.verdict > differing->verdict) differing = &one;
     } else if (job_.world.keeps(one.node)) {
-      ++silent;
+      ++others;
       if (one.asked_ms)
         hung.insert(one.node);
       else if (one.error.empty() || !one.has_failed)
         unheard = &one;
     }
   }
-  const bool has_enough = agreed.size() >= 2 && agreed.size() > silent;
+  const bool has_enough = agreed.size() >= 2 && agreed.size() > others;
   if (differing != nullptr && (differing->verdict == pb::ListedInput::OBJECTS || !has_enough)) {
     end_round(fmt::format(
         "{} and {} differ on {}, and nothing proves which is right; check their mounts and caches, "

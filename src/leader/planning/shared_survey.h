@@ -10,7 +10,7 @@ namespace prefixsort {
 //
 // In a *round*, one of them makes a list, and those that have seen other files check it, as in
 // input/listing/list_check.h. It is proved if none objects, and it has the agreement of two machines, and of
-// more than have given no answer. Otherwise a machine that differs makes the next round's list.
+// more than are passed over. Otherwise a machine that differs makes the next round's list.
 class SharedSurvey {
  public:
   SharedSurvey(RunningJob& job, pb::ListInput request) : job_(job), request_(std::move(request)) {}

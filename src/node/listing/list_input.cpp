@@ -66,9 +66,7 @@ class Lister {
     // The lister's own copy has the times of its folders.
     const std::optional<Listing> list = lists_.fetch(request_.check());
     if (!list) fail(Fault::kUnreachable, "the lister has lost the list of the job's files");
-    ListCheck check = check_list(*list, view ? *view : take_view());
-    if (check.has_leavers && check.verdict != ListCheck::Verdict::kObjects)
-      check = check_list(*list, take_view());
+    const ListCheck check = check_list(*list, view ? *view : take_view(), [this] { return take_view(); });
     pb::ListedInput checked;
     checked.set_verdict(static_cast<pb::ListedInput::Verdict>(check.verdict));
     checked.set_differs_on(shortened(check.file));

@@ -7,17 +7,19 @@ import time
 from pathlib import Path
 
 from cases.rig.basics import ROOT, shell
-from cases.rig.disks import Mount
+from cases.rig.disks import Mount, mount_ext4, mount_snapshot
 from cases.rig.inputs import url_text, write
 from cases.rig.local import LocalCluster
 
 
 def show(control):
     shared, stale = Path(ROOT, "data", "shared"), Path(ROOT, "stale")
+    mount_ext4(shared, 16, "-I 256")
+    write(shared / "day0" / "keys", [url_text("0", 1000)])
     write(shared / "day1" / "keys", [url_text("1", 1000)])
-    shell(f"cp -a {shared} {stale}")
+    mount_snapshot(shared, stale)
+    shell(f"rm -r {shared}/day0")
     write(shared / "day2" / "keys", [url_text("2", 1000)])
-    write(stale / "day0" / "keys", [url_text("0", 1000)])
     slow = Mount(shared, f"{ROOT}/view")
     c = LocalCluster(3, inputs=[shared.parent])
 

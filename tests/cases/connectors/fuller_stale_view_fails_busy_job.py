@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from cases.rig.basics import ROOT, shell
-from cases.rig.disks import Mount
+from cases.rig.disks import Mount, mount_ext4, mount_snapshot
 from cases.rig.inputs import url_text, write
 from cases.rig.local import LocalCluster
 
@@ -15,12 +15,14 @@ from cases.rig.local import LocalCluster
 def show(control):
     shared, store = Path(ROOT, "data", "shared"), Path(ROOT, "store")
     shared.mkdir(parents=True)
+    mount_ext4(store, 16, "-I 256")
     for number in range(5):
         write(store / "day1" / str(number), [url_text(f"gone{number}", 10)])
     write(store / "day2" / "keys", [url_text("2", 1000)])
-    shell("cp -a store stale && rm -r store/day1")
+    mount_snapshot(store, "stale")
+    shell("rm -r store/day1")
     for name in ("first", "second"):
-        write(Path(ROOT, name, "keys"), [url_text(name, 10)])
+        write(store / ".drafts" / name / "keys", [url_text(name, 10)])
     mounts = {name: Mount(store, f"{ROOT}/view-{name}") for name in ("n1", "n2")}
     c = LocalCluster(3, inputs=[shared.parent])
     for name in ("n1", "n2", "n0"):
@@ -30,7 +32,7 @@ def show(control):
 
     def deliver(name):
         if not control:
-            os.rename(name, store / name)
+            os.rename(store / ".drafts" / name, store / name)
 
     mounts[leader].hang()
     job = c.detach("submit", "t", "--shared", shared / "*" / "*", "--patience", "20s")

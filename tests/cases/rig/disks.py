@@ -29,6 +29,13 @@ def mount_ext4(folder, megabytes=256, options="-m 0"):
     mount_image(image, folder)
 
 
+def mount_snapshot(folder, place):
+    """Shows what a folder from `mount_ext4` has now, with its inodes and times, as a stale cache does."""
+    image = f"disk-{os.path.basename(folder)}.img"
+    shell(f"fsfreeze -f {folder} && cp {image} old-{image} && fsfreeze -u {folder}")
+    mount_image(f"old-{image}", place)
+
+
 def shut_down_filesystem(folder):
     """What the kernel does to a file system whose disk has died: every later open gives EIO."""
     descriptor = os.open(folder, os.O_RDONLY)
