@@ -17,7 +17,8 @@ def show(control):
     if not control:
         c.freeze(node)
         until(lambda: c.status()["nodes"][node]["disk_hangs"], "the hang to be noticed")
+    path = "/v1/tables/t/takedowns"
     with ThreadPoolExecutor(2) as pool:
-        lists = list(pool.map(lambda _: c.ask(node, "/v1/tables/t/takedowns", timeout=20)[0], range(2)))
+        lists = list(pool.map(lambda _: c.ask(node, path, token=c.token, timeout=20)[0], range(2)))
     metrics = c.ask(node, "/metrics", timeout=20)[0]
     return {*lists, metrics} != {200}, f"the lists get {lists}, and /metrics then {metrics}"
