@@ -321,8 +321,9 @@ Edited push_config(const Path& path) {
         continue;
       }
       const bool is_unreachable = reply.error->fault() == Fault::kUnreachable;
-      if (is_unreachable && edited.cluster.nodes[node].drained) continue;
-      if (is_unreachable && !reply.refused) {
+      if (is_unreachable && edited.cluster.nodes[node].drained) {
+        edited.lacks_drained = true;
+      } else if (is_unreachable && !reply.refused) {
         edited.absent.push_back(client.node_name(node));
       } else if (reply.refused && steady_ms() < deadline_ms) {
         left.push_back(node);  // it may have just started, and be fetching new secrets
