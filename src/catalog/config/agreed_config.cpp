@@ -27,6 +27,11 @@ uint64_t mark_of_token(const pb::ConfigBundle& bundle) {
   return checksum(tokens_in(bundle, kTokenName).at(0));
 }
 
+bool knows_token(const pb::RememberedConfig& memory, uint64_t mark) {
+  return std::ranges::count(memory.known_tokens(), mark) > 0 ||
+         std::ranges::count(memory.bundle().ancestors(), mark) > 0;
+}
+
 // The other folder has the bundle too, and so have the keepers.
 void try_storing(const std::function<void()>& store) try { store(); } catch (const std::exception& error) {
   log("cluster_file_not_stored", "{}", error.what());
@@ -56,9 +61,9 @@ pb::ConfigBundle AgreedConfig::choose_first() {
   known_tokens_ = {token_on_host};
   pb::RememberedConfig memory;
   const bool has_memory = exists(data_folder_ / kMemoryName);
-  // A token that the node never had is a later one, or that of a new `cluster init`.
+  // An unknown token is a later one, or that of a new `cluster init`.
   if (!has_memory || !memory.ParseFromString(read_file(data_folder_ / kMemoryName)) ||
-      !is_intact(memory.bundle()) || std::ranges::count(memory.known_tokens(), token_on_host) == 0) {
+      !is_intact(memory.bundle()) || !knows_token(memory, token_on_host)) {
     const ConfigFolder folder(file_.path);
     const bool is_upgrade = !has_memory && exists(data_folder_ / "data");
     return is_upgrade ? folder.as_earlier_releases_ran_it() : folder.bundle();

@@ -129,6 +129,9 @@ pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edit
   next.set_confirmed(base.confirmed());
   next.mutable_ancestors()->Add(base.ancestors().end() - std::min(base.ancestors_size(), kMostAncestors),
                                 base.ancestors().end());
+  // By this a node knows an ended token, even one that it never had.
+  if (const std::string token = tokens_in(base, kTokenName).at(0); token != tokens_in(next, kTokenName).at(0))
+    next.add_ancestors(checksum(token));
   next.add_ancestors(checksum(base.cluster_file()));
   if (edited != base.cluster_file()) next.add_ancestors(checksum(edited));
   return next;
