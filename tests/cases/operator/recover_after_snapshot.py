@@ -30,7 +30,11 @@ def show(control, whole=False):
     c.start(3)
     options = ["--accept-loss"] if control else []
     for _ in range(3):
-        if c.attempt("cluster", "recover", "--without", "n1", *options, show=True)[0] == 0:
+        refused, _, reason = c.attempt("cluster", "recover", "--without", "n1", *options, show=True)
+        if refused == 0:
             break
     status, out, said = c.attempt("cat", "t")
-    return out != b"", f"after a takedown of its only key, cat exits {status} with {out!r}: {said}"
+    is_clear = status == 0 if refused == 0 else not control and "--accept-loss" in reason
+    return out != b"" or not is_clear, (
+        f"recover exits {refused}; after a takedown of its only key, cat exits {status} with {out!r}: {said}"
+    )
