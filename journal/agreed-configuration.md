@@ -29,7 +29,7 @@ These options were weighed by argument, not built:
 | A node proposes the edit that it finds | The edit would take effect at a moment that nobody chose, between two nights' jobs. Only `sync` proposes |
 | A node refuses to start on an edit that moves it | A stopped cluster could never agree on its move. So it waits at the new address, and answers only `sync` |
 
-A data folder lists checksums of the tokens that its node has had. A host's folder with another token is later or from a new `cluster init`, and wins. That keeps restoring onto new hosts as it was.
+A data folder lists checksums of the tokens that its node has had, and a bundle those of the tokens before its own. A host's folder with another token is later or from a new `cluster init`, and wins. That keeps restoring onto new hosts as it was.
 
 A data folder of an earlier release has no bundle. Its node takes a raised file once, since 0.6.0's commands leave nothing else, and stores it with one rename before it writes anything else.
 No command made that bundle, so it spreads only if most keepers run it, and it is checked for doubled hosts as a new cluster's is.
@@ -37,7 +37,7 @@ No command made that bundle, so it spreads only if most keepers run it, and it i
 ## Rule 2: tokens need a lease
 
 A node accepts tokens for 20 s (34 s among 800) from the moment at which it asked most keepers and none had a later bundle. The boot clock counts, so a pause uses the lease up.
-`rotate --finish` hears from every node that is not drained, and waits a lease out if a drained one is silent. A request costs a look at the clock and at a list in memory; before, it cost three to six `stat` calls.
+`rotate --finish` hears from every node that is not drained, and waits for a leader and then a whole lease if a drained one is silent. A request costs a look at the clock and at a list in memory; before, it cost three to six `stat` calls.
 
 | Option | Verdict |
 |---|---|
@@ -55,6 +55,21 @@ That alone would deadlock two keepers of three, of which one missed a rotation. 
 
 It used to need `--accept-loss` only if a keeper knew its own disk to be old. It now needs it unless the keepers that answer pass the test that a new leader applies. That is most uses, since the
 cluster waits only when it is unsure. `recover-after-machine-snapshot` lost a confirmed takedown with exit 0, and now fails until the operator accepts that.
+
+## A second model's attempts to break it
+
+| Tried | Seen |
+|---|---|
+| A drained host is cut off just before `--finish` | That returned in 3 s, and the ended token deleted a table: nothing noted the silent node. With the wait of 20 s it still did, since the node led, and renewed its own lease until it stepped down. Both fixed (`ended-token-on-cut-off-host`) |
+| A folder from before a rotation is put back on a host that missed the rotation, or has had a new disk since | The node took the ended token for a new cluster's, and shut itself out. Fixed, but for rotations by earlier releases (`old-folder-after-*`). Asking the remembered keepers would not do: a backup on new hosts would join the old cluster |
+| A node's `dir` is changed while its host's folder is read-only | It serves, but makes the old folder again for its bundle. The manual now says so |
+| All data folders and node ports of a stopped cluster are moved | Works |
+| Six hosts: a read after a start, and with the leader paused; one node's restart in that pause | 0.9, 4.6 and 0.7 s, against 1.0, 4.0 and 0.1 s on 0.7.0; one run each |
+| Eight hosts run a job on links of 1 Mbit/s | None of 768 requests in 45 s was refused for want of a lease; the slowest took 1.8 s |
+
+It also judged the changed tests. `--accept-loss` is rightly added: after a blackout of three machines, the two disks that are left look as in `recover-after-machine-snapshot`, and the tests still demand all data.
+That case and `recover-after-snapshot` held after any failure, so they now demand a refusal that names the option. `memory-lowered-while-stopped` and `raised-revision-without-record` rested on nodes running an unagreed file, and are as strict as the rule allows.
+In `leader-restart-accepts-crlf-list` only the wait changed: the kill still comes after all of that night's ranges, while the job runs.
 
 ## What is left
 
