@@ -2,15 +2,16 @@
 
 #include "catalog/catalog.h"
 #include "node/context.h"
+#include "node/store/scrub_pace.h"
 
 namespace prefixsort {
 
-// Reads the node's files over and over at a gentle pace, so that rot is found while another copy is good.
+// Reads the node's files over and over, so that rot is found while another copy is good.
 class Scrubber {
  public:
   Scrubber(NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
 
-  // Checks some files, if they are due and the node has nothing else to do.
+  // Checks the files that are due.
   void step();
 
  private:
@@ -18,12 +19,12 @@ class Scrubber {
 
   NodeContext& node_;
   Catalog& catalog_;
+  ScrubPace pace_;
   int64_t catalog_due_ms_ = steady_ms();
   int64_t rescanned_ms_ = steady_ms();
-  std::vector<pb::FileName> unchecked_;
   int64_t stepped_ms_ = steady_ms();
-  int64_t idle_ms_ = 0;  // not yet spent on a file
-  int64_t round_started_ms_ = steady_ms();
+  int64_t saved_ms_ = steady_ms();
+  std::optional<int64_t> files_;  // at the last survey
 };
 
 }  // namespace prefixsort

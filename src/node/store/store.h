@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
@@ -11,7 +12,9 @@
 #include "base/file.h"
 #include "delta/segment.h"
 #include "exchange/origin/source_runs.h"
+#include "node/store/check_log.h"
 #include "node/store/disk_health.h"
+#include "node/store/scrub_pace.h"
 #include "node/store/stored_file.h"
 #include "protocol/ids.h"
 #include "protocol/messages.pb.h"
@@ -91,7 +94,14 @@ class Store {
   // bytes is thrown, and changes nothing.
   void scrub(const pb::FileName& name);
   // Scrubs the file and all that it rests on. Throws kCorrupt for damage, and kMissing if it is not listed.
-  void check(const pb::FileName& name);
+  // With `by_age`, it skips those that have passed before, and are neither changed nor overdue.
+  void check(const pb::FileName& name, bool by_age = false);
+  // For the scrubber: all files, under keys that outlast a change of their listed names.
+  std::vector<AgedFile> survey_checks();
+  bool passes_scrub(const FileKey& key);
+  void save_checks() { checks_.save(Draft(draft_path()).path()); }
+  // Of the files at the last survey.
+  int64_t oldest_check_age_ms() const { return steady_ms() - oldest_check_ms_; }
   // Holds the name to this digest from now on, and sets aside a file that is known to have another.
   void claim(const pb::FileName& name, uint64_t digest);
   // Stores a file that 0.4.0 set aside without its name, if it is sound and has this digest.
@@ -204,6 +214,8 @@ class Store {
   Path data_;
   Path scratch_;
   DiskHealth disk_;
+  mutable CheckLog checks_;
+  std::atomic<int64_t> oldest_check_ms_ = steady_ms();
   std::mutex proving_;
   std::mutex changing_;                // held through each change, with its syncs
   mutable std::shared_mutex opening_;  // keeps files from coming, going or moving while a reader opens them

@@ -41,12 +41,16 @@ Store::Finding Store::find_damage(const FileKey& key) const {
     const Stored* found = find(key);
     if (found == nullptr) return {};
     const Stored stored = *found;
+    const InodeStatus status = InodeStatus::of(paths_of(stored));
     std::vector<File> files = open_all(stored);
     lock.unlock();
-    return {std::nullopt, examine(stored, std::move(files))};
+    Content content = examine(stored, std::move(files));
+    checks_.note_check(key, status);
+    return {std::nullopt, std::move(content)};
   } catch (const Error& error) {
     const Fault fault = error.fault();
     if (fault != Fault::kCorrupt && fault != Fault::kDisk && fault != Fault::kMissing) throw;
+    checks_.note_check(key, {});
     return {Error(Fault::kCorrupt, error.what()), {}};
   }
 }
@@ -103,14 +107,46 @@ void Store::scrub(const pb::FileName& name) {
   scrub(key);
 }
 
-void Store::check(const pb::FileName& name) {
+bool Store::passes_scrub(const FileKey& key) {
+  if (scrub(key)) return false;
+  const std::lock_guard lock(mutex_);
+  return files_.contains(key);
+}
+
+std::vector<AgedFile> Store::survey_checks() {
+  std::unique_lock lock(mutex_);
+  const auto all = files_ | std::views::keys;
+  const std::vector<FileKey> keys(all.begin(), all.end());
+  lock.unlock();
+  checks_.keep_only(keys);
+  std::vector<AgedFile> files;
+  int64_t oldest_ms = 0;
+  for (const FileKey& key : keys) {
+    std::unique_lock listing(mutex_);
+    const Stored* stored = find(key);
+    if (stored == nullptr || (stored->is_damaged && stored->file.empty())) continue;  // `scrub` reads neither
+    const std::vector<Path> paths = paths_of(*stored);
+    const uint64_t bytes = stored->info.bytes();
+    listing.unlock();
+    files.push_back({key, bytes, checks_.age_ms(key, paths)});
+    oldest_ms = std::max(oldest_ms, files.back().age_ms);
+  }
+  oldest_check_ms_ = steady_ms() - oldest_ms;
+  return files;
+}
+
+void Store::check(const pb::FileName& name, bool by_age) {
   std::unique_lock lock(mutex_);
   const FileKey key = listed(name).key();
   // Each parent is the one that the file above has just named.
   for (const Stored* layer = find(key); layer != nullptr;) {
     const FileKey checked = layer->key();
+    const bool may_skip = by_age && !layer->is_damaged && !withheld_.contains(checked);
+    const std::vector<Path> paths = paths_of(*layer);
     lock.unlock();
-    if (const std::optional<Error> damage = scrub(checked)) throw Error(*damage);
+    if (!may_skip || !checks_.vouches_for(checked, InodeStatus::of(paths))) {
+      if (const std::optional<Error> damage = scrub(checked)) throw Error(*damage);
+    }
     lock.lock();
     layer = find(checked);
     if (layer != nullptr) layer = find(layer->parent());

@@ -35,7 +35,8 @@ Store::Store(const Path& folder, const std::string& node_name)
     : lock_(claim_folder(folder, node_name)),
       data_(folder / "data"),
       scratch_(folder / "scratch"),
-      disk_(folder / "identity") {
+      disk_(folder / "identity"),
+      checks_(folder / "checks") {
   // The folder stays, since a full disk may not give its block back. Behind a link may be others' files.
   if (fs::is_symlink(scratch_)) fs::remove(scratch_);
   make_folder(scratch_);
