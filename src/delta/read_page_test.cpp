@@ -165,7 +165,7 @@ TEST_F(ModelChoiceTest, AModelStaysWhileItIsNearlyAsGoodAsANewOne) {
   add_layer(generated_keys("urls", 8 << 20));
   KeySample sample;
   sample_segment(open(), 512 << 10, sample);
-  EXPECT_EQ(better_model(open(), KeyModel::cached(KeyModel::train(sample, 16 << 10))), model_);
+  EXPECT_EQ(better_model(open(), KeyModel::cached(KeyModel::train(sample, 16 << 10)))->id(), model_->id());
 }
 
 TEST_F(ModelChoiceTest, OneThatHasAgedIsReplaced) {

@@ -78,8 +78,7 @@ TEST(KeyFile, BlocksCarryTheirOrdinals) {
   uint64_t ordinal = 0;
   for (uint64_t block = 0; block < file.blocks(); ++block) {
     std::string stored;
-    file.read_block(block, stored);
-    for (BlockCursor cursor(stored); cursor.next(); ordinal += cursor.entry().count) {
+    for (BlockCursor cursor(file.view_block(block, stored)); cursor.next(); ordinal += cursor.entry().count) {
       ASSERT_EQ(cursor.ordinal(), ordinal);
       ASSERT_EQ(file.block_of_ordinal(ordinal + cursor.entry().count - 1), block);
       ASSERT_EQ(file.block_of_key(cursor.entry().key), block);
@@ -156,8 +155,9 @@ TEST(KeyFile, NoticesAnyChangedByteAndAnyCut) {
 }
 
 TEST(BlockDecoder, NeverOverrunsOnDamageThatPassesTheChecksum) {
-  std::string whole;
-  KeyFile(write_keys(count_keys(awkward_keys(3, 100)), {.codec = Codec::kNone})).read_block(0, whole);
+  std::string buffer;
+  const std::string whole(
+      KeyFile(write_keys(count_keys(awkward_keys(3, 100)), {.codec = Codec::kNone})).view_block(0, buffer));
   std::mt19937_64 random(1);
   size_t refused = 0;
   for (int round = 0; round < 5000; ++round) {
