@@ -1,4 +1,4 @@
-// Compares packed tails with a text model of whole lines, in bytes and in CPU time.
+// Measures packed tails, and a text model of the heads, in bytes and in CPU time.
 //
 //   tail_code FILE [MODEL_BYTES [SAMPLE_FILE]]
 //
@@ -10,7 +10,6 @@
 
 #include "cpu_seconds.h"
 #include "dealt_keys.h"
-#include "format/cdx_fold.h"
 #include "format/codec.h"
 #include "format/text_model.h"
 #include "tails/tail_column.h"
@@ -43,34 +42,33 @@ Padded head_of(std::string_view key) {
   return Padded(key.substr(0, TailCode::split(Padded(key)).value_or(key.size())));
 }
 
-// What a text model is given: whole keys or heads, without what they share with the one before.
-std::string front_coded(const Keys& keys, bool whole) {
+// What a text model is given: heads, without what they share with the one before.
+std::string front_coded(const Keys& keys) {
   std::string text;
   std::string_view last;
   for (std::string_view key : keys) {
-    if (!whole) key = head_of(key);
-    append_folded(key, common_prefix(key, last), text);
+    key = head_of(key);
+    text += key.substr(common_prefix(key, last));
     text += '\n';
     last = key;
   }
   return text;
 }
 
-struct TextRival {
-  TextRival(const std::vector<Keys>& sample, size_t model_bytes, bool whole) : whole(whole) {
+struct HeadModel {
+  HeadModel(const std::vector<Keys>& sample, size_t model_bytes) {
     std::string text;
-    for (const Keys& keys : sample) text += front_coded(keys, whole);
+    for (const Keys& keys : sample) text += front_coded(keys);
     stored = TextModel::train(text, model_bytes);
     if (!stored.empty()) model = std::make_unique<TextModel>(stored);
   }
 
   double packed_bytes(const std::vector<Keys>& blocks) const {
     std::string packed;
-    for (const Keys& keys : blocks) pack(front_coded(keys, whole), Codec::kSmall, packed, model.get());
+    for (const Keys& keys : blocks) pack(front_coded(keys), Codec::kSmall, packed, model.get());
     return static_cast<double>(packed.size());
   }
 
-  bool whole;
   std::string stored;
   std::unique_ptr<TextModel> model;
 };
@@ -132,8 +130,8 @@ class Passes {
   std::string column_;
 };
 
-void measure(const char* name, const std::vector<Keys>& blocks, const TailCode& code, const TextRival& heads,
-             const TextRival& whole) {
+void measure(const char* name, const std::vector<Keys>& blocks, const TailCode& code,
+             const HeadModel& heads) {
   double bytes = 0;
   double lines = 0;
   for (const Keys& keys : blocks) {
@@ -152,9 +150,9 @@ void measure(const char* name, const std::vector<Keys>& blocks, const TailCode& 
       best[pass] = std::min(best[pass], seconds[pass] * 1e9 / lines);
   }
   const double head_bytes = heads.packed_bytes(blocks);
-  fmt::print("{}: whole {:.4f} N, split {:.4f} N ({:.1f} + {:.1f} of {:.0f} B); {:.2f} + {:.2f} s/GB; ", name,
-             whole.packed_bytes(blocks) / bytes, (head_bytes + tails) / bytes, head_bytes / lines,
-             tails / lines, bytes / lines, best[kPack] * lines / bytes, best[kUnpack] * lines / bytes);
+  fmt::print("{}: {:.4f} N ({:.1f} + {:.1f} of {:.0f} B); {:.2f} + {:.2f} s/GB; ", name,
+             (head_bytes + tails) / bytes, head_bytes / lines, tails / lines, bytes / lines,
+             best[kPack] * lines / bytes, best[kUnpack] * lines / bytes);
   fmt::print("ns a line: pack {:.0f}, write {:.0f}, open {:.0f}, get {:.0f}, unpack {:.0f}\n", best[kPack],
              best[kWrite], best[kOpen], best[kGet], best[kUnpack]);
 }
@@ -172,20 +170,19 @@ void compare(const Path& path, size_t model_bytes, const char* sample_path) {
   if (stored.empty()) fail(Fault::kBadInput, "these keys are better packed whole");
   const TailCode code(stored);
   const double loaded = cpu_seconds();
-  const TextRival heads(sample, model_bytes, false);
-  const TextRival whole(sample, model_bytes, true);
+  const HeadModel heads(sample, model_bytes);
   fmt::print(
-      "models: whole {} B, heads {} B, tails {} B ({} lines, train {:.0f} ms, load {:.1f} ms, {} KB of "
+      "models: heads {} B, tails {} B ({} lines, train {:.0f} ms, load {:.1f} ms, {} KB of "
       "memory)\n",
-      whole.stored.size(), heads.stored.size(), stored.size(), sample_keys.size(), (trained - start) * 1e3,
+      heads.stored.size(), stored.size(), sample_keys.size(), (trained - start) * 1e3,
       (loaded - trained) * 1e3, code.memory_bytes() >> 10);
 
   std::vector<Keys> blocks;
   for (size_t i = 1; i < kOrigins; ++i) add_blocks(keys.origins[i], kMeasuredBytes / kOrigins, blocks);
-  measure("dealt ", blocks, code, heads, whole);
+  measure("dealt ", blocks, code, heads);
   blocks.clear();
   add_blocks(keys.all, kMeasuredBytes, blocks);
-  measure("sorted", blocks, code, heads, whole);
+  measure("sorted", blocks, code, heads);
 }
 
 }  // namespace

@@ -213,7 +213,7 @@ void BaseMatcher::take_fetched(Slice& slice, const SpillBuffer& keys) {
 void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, const Packing& packing,
                         std::string_view from, std::deque<OwnerSlice>& fetched) {
   const auto take_keys = [&](PacketReader&& keys) -> const SpillBuffer& {
-    fetched.emplace_back(scratch_).take_whole(std::move(keys), from, packing.fold_cdx);
+    fetched.emplace_back(scratch_).take_whole(std::move(keys), from);
     return fetched.back().keys();
   };
   while (slices_.size() < positions.size()) slices_.emplace_back(scratch_);

@@ -60,7 +60,7 @@ void RangeUpdate::fetch_new_keys(SpillBuffer* dropped) {
   step.take_whole = [&](size_t, const SpillBuffer& reply) {
     PacketReader records(reply, packing.model.get());
     if (dropped != nullptr) receive_dropped(records, *dropped);
-    fetched_.emplace_back(scratch_).take_whole(std::move(records), options_.bounds.from, packing.fold_cdx);
+    fetched_.emplace_back(scratch_).take_whole(std::move(records), options_.bounds.from);
   };
   pb::SliceRequest opening;
   opening.set_with_dropped(dropped != nullptr);

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/cpu.h"
-#include "format/text_model.h"
+#include "format/key_model_codes.h"
 #include "strings/entry.h"
 #include "text/window.h"
 
@@ -12,6 +12,11 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kMaxStreamBytes = kMaxPacketBytes + kMaxKeyBytes + 64;
+constexpr uint64_t kWantedThousandths = 400;  // of its nominal size, that a packet should pack to
+
+const TextModel* words_of(const KeyModel* model) {
+  return model != nullptr && model->codes().words ? &*model->codes().words : nullptr;
+}
 
 void append_packed(std::string_view raw, Codec codec, std::string& out) {
   std::string packed;
@@ -47,7 +52,6 @@ constexpr size_t kMostSpareEnds = 64;
 // A call costs the same CPU whatever it carries, so packets are sized by what is left of them. Large ones use
 // a link less well, but a node that has given up its model is short of CPU.
 size_t unpacked_bytes(size_t packet_bytes, Codec codec, const TextModel* model) {
-  constexpr uint64_t kWantedThousandths = 400;
   if (model == nullptr || codec == Codec::kNone) return packet_bytes;
   const size_t bytes = codec == Codec::kBalanced ? 2 * packet_bytes
                                                  : packet_bytes * kWantedThousandths /
@@ -57,45 +61,67 @@ size_t unpacked_bytes(size_t packet_bytes, Codec codec, const TextModel* model) 
 
 }  // namespace
 
-PacketWriter::PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const TextModel* model)
+PacketWriter::PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const KeyModel* model)
     : packets_(packets),
       piece_bytes_(longest_piece_bytes(packet_bytes)),
-      packet_bytes_(unpacked_bytes(packet_bytes, codec, model)),
+      packet_bytes_(unpacked_bytes(packet_bytes, codec, words_of(model))),
       codec_(codec),
       model_(model),
-      texts_(packet_bytes_ + 1024) {}
+      texts_(packet_bytes_ + 1024) {
+  if (model != nullptr && model->codes().tails) tails_.emplace(*model->codes().tails);
+}
 
-std::string PacketWriter::packed(Codec codec) const {
-  std::string packet;
-  append_varint(packet, records_);
+// A packed tail cannot be cut, so it goes whole even if the reader knows its start.
+void PacketWriter::add_rest_with_tail(Padded key, size_t known) {
+  const std::optional<size_t> head_bytes = TailCode::split(key);
+  if (!head_bytes) return add_text(key.from(known));
+  add_text(Padded(key.substr(0, *head_bytes)).from(std::min(known, *head_bytes)));
+  packed_tail_.clear();
+  model_->codes().tails->pack(key, *head_bytes, packed_tail_);
+  tails_->add(Padded(packed_tail_.view()));
+  tail_weight_ = tails_->size() * 1000 / kWantedThousandths;
+}
+
+std::string PacketWriter::packed(std::string packet, Codec codec) const {
   append_packed(flags_.view(), codec, packet);
   append_packed(numbers_.view(), codec, packet);
   // A model works in many times its text's size, and each thread keeps that room.
   const bool swollen = texts_.size() > packet_bytes_ + (64 << 10);
-  if (!texts_.empty()) pack(texts_.view(), codec, packet, swollen ? nullptr : model_);
+  if (!texts_.empty()) pack(texts_.view(), codec, packet, swollen ? nullptr : words_of(model_));
   return packet;
 }
 
-std::string PacketWriter::packed_to_pay() const {
+std::string PacketWriter::packed_to_pay(const std::string& start) const {
   constexpr size_t kHeaderBytes = 64;
   const auto is_paid = [&](size_t bytes) {
-    return is_paid_(flushed_cost_bytes_ + call_cost_bytes(bytes + kHeaderBytes));
+    return is_paid_(flushed_cost_bytes_ + call_cost_bytes(start.size() + bytes + kHeaderBytes));
   };
-  if (is_paid(open_bytes())) return packed(Codec::kNone);
+  const size_t plain_bytes = open_bytes() - tail_weight_;
+  if (is_paid(plain_bytes)) return packed(start, Codec::kNone);
   // Huffman codes seldom take more than three eighths off a text.
-  if (is_paid(open_bytes() * 5 / 8)) {
-    std::string packet = packed(Codec::kLight);
+  if (is_paid(plain_bytes * 5 / 8)) {
+    std::string packet = packed(start, Codec::kLight);
     if (is_paid(packet.size())) return packet;
   }
-  return packed(Codec::kQuick);
+  return packed(start, Codec::kQuick);
 }
 
 void PacketWriter::flush() {
-  add_pieces(is_paid_ ? packed_to_pay() : packed(codec_));
+  const bool has_tails = tails_ && tails_->count() > 0;
+  std::string start;
+  append_varint(start, (2 * records_) + (has_tails ? 1 : 0));
+  if (has_tails) {
+    append_varint(start, tails_->count());
+    std::string column;
+    tails_->finish(column);
+    append_varint(start, column.size());
+    start += column;
+  }
+  add_pieces(is_paid_ ? packed_to_pay(start) : packed(std::move(start), codec_));
   flags_.clear();
   numbers_.clear();
   texts_.clear();
-  records_ = 0;
+  records_ = tail_weight_ = 0;
 }
 
 void PacketWriter::add_pieces(std::string_view packet) {
@@ -131,15 +157,43 @@ std::string_view PacketReader::join_pieces(std::string& joined) {
   return joined;
 }
 
+bool PacketReader::has_tail_code() const { return model_ != nullptr && model_->codes().tails; }
+
+void PacketReader::load_tails(ByteReader& packet) {
+  tail_count_ = packet.varint();
+  if (!has_tail_code() || tail_count_ > kMaxPacketBytes)
+    fail(Fault::kCorrupt, "a packet miscounts its tails");
+  if (!tails_) tails_.emplace(*model_->codes().tails);
+  tails_->open(with_padding(packet.sized(), column_), tail_count_);
+}
+
+Padded PacketReader::take_rest(KeyBuffer& key) {
+  key.advance(key.view().size(), text());
+  const Padded known = key.view();
+  const std::optional<size_t> head_bytes = tail_count_ > 0 ? TailCode::split(known) : std::nullopt;
+  packed_tail_.clear();
+  if (head_bytes) {
+    key_.clear();
+    tails_->unpack(tail_, Padded(known.substr(0, *head_bytes)), key_);
+    tails_->get(tail_++, packed_tail_);
+    if (!key_.view().substr(*head_bytes).starts_with(known.from(*head_bytes)))
+      fail(Fault::kCorrupt, "an origin sent the tail of another key");
+    key.advance(known.size(), Padded(key_.view()).from(known.size()));
+  }
+  return Padded(packed_tail_.view());
+}
+
 bool PacketReader::load() {
   if (!packets_.more()) return false;
   std::string joined;
   ByteReader packet(join_pieces(joined));
-  records_ = packet.varint();
-  record_ = 0;
+  const uint64_t header = packet.varint();
+  records_ = header / 2;
+  record_ = tail_ = tail_count_ = 0;
+  if (header % 2 == 1) load_tails(packet);
   unpack_stream(packet.sized(), flags_);
   unpack_stream(packet.sized(), numbers_);
-  unpack_stream(packet.rest(), texts_, model_);
+  unpack_stream(packet.rest(), texts_, words_of(model_));
   if (records_ == 0 || records_ > 8 * flags_.size()) fail(Fault::kCorrupt, "a packet miscounts its records");
   number_fields_ = ByteReader(numbers_);
   const size_t text_bytes = texts_.size();

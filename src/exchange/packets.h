@@ -2,37 +2,32 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/byte_buffer.h"
 #include "base/cpu.h"
 #include "base/spill_buffer.h"
-#include "format/cdx_fold.h"
+#include "exchange/key_buffer.h"
 #include "format/codec.h"
+#include "format/key_model.h"
+#include "tails/tail_column.h"
 
 namespace prefixsort {
 
-// Appends `key` from byte `known` on, and an LF.
-inline void append_piece(std::string_view key, size_t known, bool fold_cdx, std::string& out) {
-  if (fold_cdx) {
-    append_folded(key, known, out);
-  } else {
-    out += key.substr(known);
-  }
-  out += '\n';
-}
-
 // Pieces of keys on the wire. Each record is a flag, with any numbers and texts that its step implies.
-// The three kinds are packed apart, because they look nothing alike:
+// The three kinds are packed apart, because they look nothing alike. If the model has a tail code, the
+// rest of a CDX line is a text up to its timestamp, and a packed tail (tails/tail_code.h):
 //
-//   packet = records | sized packed flag bits | sized packed varints | packed LF-ended texts
+//   packet = 2 x records + has tails | if so: their count, sized column |
+//            sized packed flag bits | sized packed varints | packed LF-ended texts
 //
 // A packet is one record of a spill buffer, and one reply. But one that a long key has swollen goes in
 // pieces, since many replies are in memory at once. The first piece starts with 0 and the packet's size.
 class PacketWriter {
  public:
   // A packet holds `packet_bytes` before packing, or more of a text that its model packs very well.
-  PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const TextModel* model);
+  PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const KeyModel* model);
 
   // Where CPU is dearer than bytes: each packet gets the lightest codec with which the cost so far is paid.
   void pack_only_to_pay(std::function<bool(uint64_t)> is_paid) { is_paid_ = std::move(is_paid); }
@@ -44,11 +39,10 @@ class PacketWriter {
     copy_text(text, out);
     out[text.size()] = '\n';
   }
+  // Adds what follows the `known` bytes of a key. With a tail code, `key` must be whole.
   template <typename Text>
-  [[gnu::always_inline]] void add_piece(const Text& key, size_t known, bool fold_cdx) {
-    if (!fold_cdx) return add_text(Text(key.substr(known)));
-    texts_.end_at(write_folded(key, known, texts_.extend(key.size() - known + 1)));
-    texts_.add_byte('\n');
+  [[gnu::always_inline]] void add_rest(const Text& key, size_t known) {
+    tails_ ? add_rest_with_tail(with_padding(key, key_), known) : add_text(Text(key.substr(known)));
   }
   [[gnu::always_inline]] void end_record(bool flag) {
     if (records_ % 8 == 0) flags_.add_byte(0);
@@ -63,9 +57,12 @@ class PacketWriter {
 
  private:
   // Added up in a vector, the sizes would wait for their stores.
-  size_t open_bytes() const { return computed(texts_.size()) + computed(numbers_.size()) + flags_.size(); }
-  std::string packed(Codec codec) const;
-  std::string packed_to_pay() const;
+  size_t open_bytes() const {
+    return computed(texts_.size()) + computed(numbers_.size()) + computed(flags_.size()) + tail_weight_;
+  }
+  void add_rest_with_tail(Padded key, size_t known);
+  std::string packed(std::string packet, Codec codec) const;
+  std::string packed_to_pay(const std::string& start) const;
   void flush();
   void add_pieces(std::string_view packet);
 
@@ -74,18 +71,22 @@ class PacketWriter {
   size_t packet_bytes_;
 
   Codec codec_;
-  const TextModel* model_;
+  const KeyModel* model_;
   std::function<bool(uint64_t)> is_paid_;
   ByteBuffer flags_;
   ByteBuffer numbers_;
   ByteBuffer texts_;
+  std::optional<TailColumnWriter> tails_;
+  size_t tail_weight_ = 0;  // as much text as would pack to their size
+  ByteBuffer key_;
+  ByteBuffer packed_tail_;
   size_t records_ = 0;
   uint64_t flushed_cost_bytes_ = 0;
 };
 
 class PacketReader {
  public:
-  PacketReader(const SpillBuffer& packets, const TextModel* model) : packets_(packets), model_(model) {}
+  PacketReader(const SpillBuffer& packets, const KeyModel* model) : packets_(packets), model_(model) {}
   PacketReader(PacketReader&&) = delete;  // its fields point into its own strings
 
   bool next() { return ++record_ < records_ || load(); }
@@ -101,16 +102,27 @@ class PacketReader {
     const uint32_t start = line_ends_[line_] + 1;
     return Padded({texts_.data() + start, line_ends_[++line_] - start});
   }
+  // If so, what `add_rest` wrote is more than a text.
+  bool has_tail_code() const;
+  // Appends the rest of a key to its known bytes. Returns its packed tail, which is empty if it came without.
+  Padded take_rest(KeyBuffer& key);
 
  private:
   bool load();
+  void load_tails(ByteReader& packet);
   std::string_view join_pieces(std::string& joined);
 
   SpillBuffer::Reader packets_;
-  const TextModel* model_;
+  const KeyModel* model_;
   std::string flags_;
   std::string numbers_;
   std::string texts_;
+  ByteBuffer column_;
+  std::optional<TailColumnReader> tails_;
+  size_t tail_ = 0;
+  size_t tail_count_ = 0;
+  ByteBuffer key_;
+  ByteBuffer packed_tail_;
   ByteReader number_fields_;
   std::vector<uint32_t> line_ends_;  // of `texts_`, after -1
   size_t line_ = 0;

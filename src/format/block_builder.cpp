@@ -24,9 +24,11 @@
 namespace prefixsort {
 namespace {
 
-// A general codec sets up and stores tables for each block, so it needs larger ones. They are as quick to
-// read.
-constexpr size_t kLeastGeneralWeight = 24 << 10;
+// A general codec sets up and stores tables for each block, so it needs larger ones. But a small file is
+// often a delta, which every look-up reads.
+size_t general_weight(size_t finished_weight) {
+  return std::clamp<size_t>(finished_weight / 64, 6 << 10, 24 << 10);
+}
 
 [[gnu::always_inline]] inline size_t count_lines(Padded text) {
   size_t lines = 0;
@@ -55,16 +57,14 @@ BlockBuilder::BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale sca
 void BlockBuilder::start_block() {
   columns_.text.clear();
   columns_.numbers.clear();
+  finished_weight_ += weight_;
   columns_.last_lcp = entries_ = weight_ = 0;
   least_lcp_ = UINT32_MAX;
-  full_weight_ =
-      std::max(static_cast<size_t>(scale_) << 10, general_blocks_left_ > 0 ? kLeastGeneralWeight : 0);
+  full_weight_ = std::max(static_cast<size_t>(scale_) << 10,
+                          general_blocks_left_ > 0 ? general_weight(finished_weight_) : 0);
 }
 
-void BlockBuilder::add_with_tail(const Entry& entry, Padded packed_tail) {
-  key_.clear();
-  copy_text(entry.key, key_.extend(entry.key.size()));
-  const Padded key(key_.view());
+void BlockBuilder::add_with_tail(const Entry& entry, Padded key, Padded packed_tail) {
   const std::optional<size_t> head_bytes = TailCode::split(key);
   const Padded head(key.substr(0, head_bytes.value_or(key.size())));
   const size_t lcp = std::min<size_t>(entry.lcp, head.size());

@@ -60,7 +60,7 @@ class BlockBuilder {
     invariant(!ends_before(entry), "a full block takes no more entries");
     least_lcp_ = std::min(least_lcp_, entry.lcp);
     ++entries_;
-    if (tails_) return add_with_tail(entry, packed_tail);
+    if (tails_) return add_with_tail(entry, with_padding(Text(entry.key), key_), packed_tail);
     if (entries_ == 1) holds_cdx_lines_ = is_cdx_line(entry.key);
     columns_.add(entry.lcp, Text(entry.key.substr(entry.lcp)), entry.count, false);
     weigh(0);
@@ -78,7 +78,7 @@ class BlockBuilder {
   void weigh(size_t tail_bytes) {
     weight_ = columns_.text.size() + (4 * columns_.numbers.size()) + tail_bytes;
   }
-  void add_with_tail(const Entry& entry, Padded packed_tail);
+  void add_with_tail(const Entry& entry, Padded key, Padded packed_tail);
   void start_block();
   void pack_columns();
   bool pack_by_model(std::string& out);
@@ -98,6 +98,7 @@ class BlockBuilder {
   bool holds_cdx_lines_ = false;  // whole, in its text
   size_t weight_ = 0;
   size_t full_weight_ = 0;
+  size_t finished_weight_ = 0;  // of all blocks so far
 
   ByteBuffer key_;
   ByteBuffer packed_tail_;

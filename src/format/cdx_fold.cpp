@@ -20,8 +20,7 @@ namespace {
 
 // Bytes that UTF-8 never uses, and that the text model takes for letters.
 constexpr char kEscapeMark = '\xfd';
-constexpr char kHostMark = '\xfe';
-constexpr char kUrlMark = '\xff';  // host and path
+constexpr char kUrlMark = '\xff';  // host and path. The byte between these two stands for the host alone
 
 constexpr size_t kTimestampBytes = 14;
 constexpr size_t kMostHostBytes = 64;  // a line with a longer one is not folded
@@ -43,15 +42,6 @@ using Bytes = text::Window<uint64_t>;
   for (size_t at = 0;; at += sizeof(Bytes)) {
     const uint64_t found = bytes_at(text, at).equal(byte);
     if (found != 0 || at + sizeof(Bytes) >= end) return at + std::countr_zero(found);
-  }
-}
-
-// Whether the text has the bytes from `from` again at `at`.
-[[gnu::always_inline]] inline bool repeats(std::string_view text, size_t from, size_t bytes, size_t at) {
-  if (at + bytes > text.size()) return false;
-  for (size_t done = 0;; done += sizeof(Bytes)) {
-    const size_t same = std::countr_one(bytes_at(text, from + done).equal(bytes_at(text, at + done)));
-    if (done + same >= bytes || same < sizeof(Bytes)) return done + same >= bytes;
   }
 }
 
@@ -91,49 +81,6 @@ struct Line {
   }
 }
 
-[[gnu::always_inline]] inline bool has_host_at(std::string_view key, const Line& line, size_t at) {
-  return at + line.host_bytes <= key.size() &&
-         visit_labels(key, line.host_bytes, [&](size_t start, size_t bytes) __attribute__((always_inline)) {
-           const size_t place = std::exchange(at, at + bytes + 1);
-           return repeats(key, start, bytes, place) && (start == 0 || key[place + bytes] == '.');
-         });
-}
-
-// Where the URL's host starts, after any "www." that the SURT has dropped. 0 if it is not found.
-[[gnu::always_inline]] inline size_t find_host(std::string_view key, const Line& line) {
-  const Bytes near = bytes_at(key, line.after_timestamp);
-  const uint64_t slashes = text::low_bits(near.equal('/'), kReachBytes - 1);
-  if (line.host_bytes > kMostHostBytes || (slashes & slashes >> 1) == 0) return 0;
-  const size_t slash = std::countr_zero(slashes & slashes >> 1);
-  if (has_host_at(key, line, line.after_timestamp + slash + 2)) return line.after_timestamp + slash + 2;
-  const uint64_t dots = text::low_bits(near.equal('.'), kReachBytes - 1) >> slash;
-  const size_t at = line.after_timestamp + slash + std::countr_zero(dots) + 1;
-  return dots != 0 && has_host_at(key, line, at) ? at : 0;
-}
-
-[[gnu::always_inline]] inline char* fold(std::string_view key, size_t known, char* out) {
-  const auto copy = [&](size_t from, size_t to) {
-    return std::copy(key.data() + from, key.data() + to, out);
-  };
-  const Line line = parse(key);
-  if (line.after_timestamp == 0) return copy(known, key.size());
-  const size_t host = find_host(key, line);
-  size_t cut = find_mark(key, line, known);
-  size_t rest = cut;
-  char mark = kEscapeMark;
-  if (host > known && cut >= host) {
-    cut = host;
-    rest = host + line.host_bytes;
-    mark = repeats(key, line.host_bytes + 1, line.path_bytes, rest) ? kUrlMark : kHostMark;
-    rest += mark == kUrlMark ? line.path_bytes : 0;
-  } else if (cut == key.size()) {
-    return copy(known, cut);
-  }
-  out = copy(known, cut);
-  *out++ = mark;
-  return copy(rest, key.size());
-}
-
 [[gnu::always_inline]] inline size_t unfold(std::string_view folded, char* key, size_t known) {
   const std::string_view whole(key, known + folded.copy(key + known, folded.size()));
   const Line line = parse(whole);
@@ -157,17 +104,7 @@ struct Line {
 
 }  // namespace
 
-size_t capture_name_bytes(std::string_view key) { return run_fastest<parse>(key).after_timestamp; }
-
-char* write_folded(std::string_view key, size_t known, char* out) {
-  return run_fastest<fold>(key, known, out);
-}
-
-void append_folded(std::string_view key, size_t known, std::string& out) {
-  const size_t start = out.size();
-  out.resize(start + key.size() - known + 1);
-  out.resize(write_folded(key, known, &out[start]) - out.data());
-}
+bool is_cdx_line(std::string_view key) { return run_fastest<parse>(key).after_timestamp > 0; }
 
 std::string_view Unfolder::next(size_t lcp, std::string_view head, std::string_view growth,
                                 std::string_view folded) {

@@ -170,7 +170,7 @@ class Packer {
   }
 
   void pack_fast() {
-    constexpr size_t kWorthProbingBytes = 32 << 10;
+    constexpr size_t kWorthProbingBytes = 20 << 10;
     if (raw_.size() < kWorthProbingBytes || repeats())
       attempt(raw_.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
   }

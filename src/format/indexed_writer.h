@@ -18,14 +18,15 @@ class IndexedWriter {
   bool ends_block_before(const Entry& entry) const {
     return builder_.ends_before(entry) || (tiny_ && builder_.entries() == 3);
   }
-  void add(const Entry& entry) {
+  template <typename Text = std::string_view>
+  void add(const Entry& entry, Padded packed_tail = {}) {
     if (builder_.empty() && head_.blocks > 0) block_.separator = entry.key.substr(0, entry.lcp + 1);
     block_.keys += entry.count;
     block_.text_bytes += (entry.key.size() + 1) * entry.count;
     front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
     head_.longest_key_bytes = std::max(head_.longest_key_bytes, entry.key.size());
     given_ = digest_with(entry, given_);
-    builder_.add(entry);
+    builder_.add<Text>(entry, packed_tail);
   }
   void end_block(uint64_t offset, std::string& out);
   // Returns the top level.

@@ -46,11 +46,12 @@ class KeyFileWriter {
   KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options,
                 std::shared_ptr<const KeyModel> model = nullptr);
   ~KeyFileWriter();
-  // Keys must be strictly increasing, with exact LCPs. `Text` is `Padded` if they are.
+  // Keys must be strictly increasing, with exact LCPs. `Text` is `Padded` if they are. A tail that
+  // the file's model has packed already is taken over.
   template <typename Text = std::string_view>
-  [[gnu::always_inline]] void add(const Entry& entry) {
+  [[gnu::always_inline]] void add(const Entry& entry, Padded packed_tail = {}) {
     invariant(entry.lcp <= entry.key.size() && entry.key.size() <= kMaxKeyBytes, "a key is well formed");
-    if (is_indexed_) return add_indexed(entry);
+    if (is_indexed_) return add_indexed<Text>(entry, packed_tail);
     // A huge key starts a block, so that the index says where in the key space its bytes are.
     constexpr size_t kHugeBytes = 64 << 10;
     if (entry.key.size() - entry.lcp > kHugeBytes && !block_.is_empty()) [[unlikely]]
@@ -67,7 +68,8 @@ class KeyFileWriter {
   uint64_t front_coded_bytes() const;  // of the blocks written so far, before packing
 
  private:
-  void add_indexed(const Entry& entry);
+  template <typename Text>
+  void add_indexed(const Entry& entry, Padded packed_tail);
   void start_block(const Entry& first);
   void end_block();
 

@@ -141,14 +141,17 @@ KeyFileWriter::KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions opti
 
 KeyFileWriter::~KeyFileWriter() = default;
 
-void KeyFileWriter::add_indexed(const Entry& entry) {
+template <typename Text>
+void KeyFileWriter::add_indexed(const Entry& entry, Padded packed_tail) {
   IndexedWriter& keys = *state_->indexed;
   if (keys.ends_block_before(entry)) [[unlikely]] {
     keys.end_block(state_->offset(), state_->pending);
     state_->write_if_due();
   }
-  keys.add(entry);
+  keys.add<Text>(entry, packed_tail);
 }
+template void KeyFileWriter::add_indexed<std::string_view>(const Entry&, Padded);
+template void KeyFileWriter::add_indexed<Padded>(const Entry&, Padded);
 
 void KeyFileWriter::start_block(const Entry& first) {
   if (state_->options.signpost_bytes > 0) state_->signposts.add(state_->lists[kBlockList].slots, first);

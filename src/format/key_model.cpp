@@ -92,7 +92,7 @@ std::string KeyModel::train(const KeySample& sample, size_t max_bytes) {
   const std::string numbers = train_numbers(columns.numbers.view(), max_bytes);
   const std::string words = TextModel::train(
       columns.text.view(), max_bytes - std::min(max_bytes, kHeaderBytes + tails.size() + numbers.size()),
-      false, static_cast<size_t>(BlockScale::kSmall) << 10);
+      tails.empty(), static_cast<size_t>(BlockScale::kSmall) << 10);
   if (tails.empty() && words.empty()) return {};
   std::string stored(1, kVersion);
   for (const std::string& part : {tails, words}) {

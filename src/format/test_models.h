@@ -15,10 +15,10 @@ inline KeyCounts generated_keys(std::string_view kind, size_t bytes) {
   return keys;
 }
 
-inline std::shared_ptr<const KeyModel> model_of(const KeyCounts& keys) {
+inline std::shared_ptr<const KeyModel> model_of(const KeyCounts& keys, size_t max_bytes = 16 << 10) {
   KeySample sample;
   for (const Entry& entry : entries_of(keys)) sample.add(entry);
-  return std::make_shared<const KeyModel>(KeyModel::train(sample, 16 << 10));
+  return std::make_shared<const KeyModel>(KeyModel::train(sample, max_bytes));
 }
 
 }  // namespace prefixsort

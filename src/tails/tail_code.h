@@ -23,6 +23,14 @@ namespace tails {
 struct Model;
 }
 
+// The text itself if it is padded, or else a copy in `room`.
+inline Padded with_padding(Padded text, ByteBuffer& /*room*/) { return text; }
+inline Padded with_padding(std::string_view text, ByteBuffer& room) {
+  room.clear();
+  copy_text(text, room.extend(text.size()));
+  return Padded(room.view());
+}
+
 // Immutable, so threads may share it. Copies are cheap.
 class TailCode {
  public:

@@ -11,12 +11,13 @@ namespace {
 }
 
 template <typename Text = Padded>
-[[gnu::always_inline]] inline void add_whole_key(PacketWriter& out, const Entry& entry, size_t known,
-                                                 bool fold_cdx) {
+[[gnu::always_inline]] inline void add_whole_key(PacketWriter& out, const Entry& entry, size_t known) {
   out.add_number(known);
-  out.add_piece(Text(entry.key), known, fold_cdx);
+  out.add_rest(Text(entry.key), known);
   end_with_count(out, entry.count);
 }
+
+bool has_cdx_lines(const Packing& packing) { return packing.long_heads || packing.has_tail_code(); }
 
 }  // namespace
 
@@ -48,7 +49,7 @@ void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, 
 PacketWriter OriginSlice::start_reply() {
   reply_.clear();
   reply_reader_.emplace(reply_);
-  return {reply_, packet_bytes_, packing_.codec, packing_.model.get()};
+  return {reply_, packet_bytes_, packing_.codec, local_ ? nullptr : packing_.model.get()};
 }
 
 // What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
@@ -63,7 +64,7 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds, s
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, before) : 0; more;) {
     const Entry entry = cursor.entry();
-    add_whole_key(out, entry, known, packing_.fold_cdx);
+    add_whole_key(out, entry, known);
     more = cursor.next();
     known = more ? cursor.entry().lcp : 0;
     slice_budget.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
@@ -89,13 +90,14 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
 void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads) {
   PacketWriter out = start_reply();
   SliceCursor cursor(runs, bounds);
+  const bool keeps_all = has_cdx_lines(packing_);
   HeadWish wishes;
   bool more = cursor.next();
   last_step_ = !more;
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
     const Entry entry = cursor.entry();
-    // Folding needs the whole key.
-    Unsent key{.count = entry.count, .sent = known, .start = packing_.fold_cdx || long_heads ? 0 : known};
+    // Only the whole key shows where its tail starts.
+    Unsent key{.count = entry.count, .sent = known, .start = keeps_all ? 0 : known};
     const Padded text = Padded(entry.key).from(key.start);
     char* const kept = unsent_.texts.extend(text.size());
     copy_text(text, kept);
@@ -106,7 +108,8 @@ void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool
     const size_t wish = wishes.next(key.proven - std::min(key.proven, known));
     size_t head_bytes =
         slice_budget_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes());
-    if (long_heads) head_bytes = std::max(known + head_bytes, capture_name_bytes(key.text)) - known;
+    if (long_heads)
+      head_bytes = std::max(known + head_bytes, TailCode::split(Padded(key.text)).value_or(0)) - known;
     const std::string_view head = key.rest().substr(0, head_bytes);
     key.sent += head.size();
     out.add_number(std::exchange(known, next_lcp));
@@ -126,9 +129,8 @@ void OriginSlice::answer_about_fingerprints() {
     out.add_number(word);
     out.end_record(false);
   };
-  fingerprinted_->answer(asks_, add_word, [&](const Entry& key) {
-    add_whole_key<std::string_view>(out, key, key.lcp, packing_.fold_cdx);
-  });
+  fingerprinted_->answer(asks_, add_word,
+                         [&](const Entry& key) { add_whole_key<std::string_view>(out, key, key.lcp); });
   out.finish();
   asks_.clear();
 }
@@ -145,8 +147,8 @@ void OriginSlice::extend_heads() {
     for (uint64_t left = asks.number(); left > 0 && keys.more(); --left) keys.next().write(numbers);
     const Unsent key = keys.more() ? keys.next() : Unsent{};
     if (key.rest().empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
-    // A CDX line's timestamp settles nearly all ties, and a head that went on would spoil the folding.
-    const size_t name_bytes = packing_.fold_cdx ? capture_name_bytes(key.text) : 0;
+    // A CDX line's timestamp settles nearly all ties, and a head that went on would be sent again.
+    const size_t name_bytes = has_cdx_lines(packing_) ? TailCode::split(Padded(key.text)).value_or(0) : 0;
     const size_t useful_bytes =
         name_bytes > key.sent ? std::max(name_bytes - key.sent, least_growth_bytes(key.sent)) : SIZE_MAX;
     const size_t growth = slice_budget_.next_head(key.rest().substr(0, useful_bytes), key.sent, key.proven,
@@ -167,7 +169,7 @@ void OriginSlice::send_tails() {
   PacketWriter out = start_reply();
   for (UnsentReader keys(unsent_); keys.more();) {
     const Unsent key = keys.next();
-    if (!key.rest().empty()) out.add_piece(Padded(key.text), key.sent - key.start, packing_.fold_cdx);
+    if (!key.rest().empty()) out.add_rest(Padded(key.text), key.sent - key.start);
     end_with_count(out, key.count);
   }
   out.finish();

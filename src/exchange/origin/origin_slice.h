@@ -20,7 +20,7 @@ namespace prefixsort {
 //   TAILS  flag: the key repeats             number: its count, if so   text: the rest, if any
 //   WHOLE  flag: the key repeats             numbers: LCP, then count if so   text: the key after the LCP
 //
-// In a job that folds CDX lines, the texts of TAILS are folded, and so are whole keys in reply to HEADS.
+// With a tail code, the records of TAILS and WHOLE may also have a packed tail (packets.h).
 // A slice whose budget pays for its whole keys answers HEADS with the records of WHOLE, and is then done.
 // ALL_KEYS is answered likewise. For FINGERPRINTS see fingerprints.h.
 // The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not thread-safe.

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "format/cdx_fold.h"
-
 namespace prefixsort {
 namespace {
 
@@ -121,8 +119,16 @@ void OwnerSlice::reopen(PacketReader* growth) {
   ++rounds_;
 }
 
-void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
-  Unfolder unfolder;
+Padded OwnerSlice::complete(KeyBuffer& key, PacketReader& record) {
+  constexpr size_t kMostKeptBytes = 1 << 10;  // a merge holds one of each slice
+  const Padded tail = record.take_rest(key);
+  if (keeps_tails_) packed_tails_.add_text(tail.size() <= kMostKeptBytes ? tail : Padded());
+  return key.view();
+}
+
+void OwnerSlice::take_tails(PacketReader tails) {
+  const bool has_tail_code = tails.has_tail_code();
+  KeyBuffer key;
   std::vector<GrowthReader> rounds(growth_.begin(), growth_.end());
   std::string growth;
   for (SpillBuffer::Reader heads(heads_); heads.more();) {
@@ -131,11 +137,15 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
     growth.clear();
     for (GrowthReader& round : rounds) round.apply(tag, growth);
     tails.expect_next();
-    const std::string_view tail = tag.whole ? std::string_view() : tails.text();
-    if (fold_cdx) {
-      KeyRecord{head.lcp, read_count(tails), unfolder.next(head.lcp, head.suffix, growth, tail)}.write(keys_);
+    if (has_tail_code) {
+      key.advance(head.lcp, Padded(head.suffix));
+      key.advance(key.view().size(), growth);
+      if (tag.whole && keeps_tails_) packed_tails_.add_text({});
+      const Padded whole = tag.whole ? key.view() : complete(key, tails);
+      KeyRecord{head.lcp, read_count(tails), whole.from(head.lcp)}.write<Padded>(keys_);
       continue;
     }
+    const std::string_view tail = tag.whole ? std::string_view() : tails.text();
     char* out = KeyRecord::write_blank(head.lcp, read_count(tails),
                                        head.suffix.size() + growth.size() + tail.size(), keys_);
     copy_text(Padded(head.suffix), out);
@@ -143,20 +153,25 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
     if (!tag.whole) copy_text(Padded(tail), out + growth.size());
   }
   keys_.seal();
+  packed_tails_.seal();
   heads_.clear();
   growth_.clear();
 }
 
-void OwnerSlice::take_whole(PacketReader&& keys, std::string_view lower_bound, bool fold_cdx) {
-  Unfolder unfolder(lower_bound);
+void OwnerSlice::take_whole(PacketReader&& keys, std::string_view lower_bound) {
+  const bool has_tail_code = keys.has_tail_code();
+  KeyBuffer last;
+  if (has_tail_code) last.advance(0, lower_bound);
   const auto read = [&]() __attribute__((always_inline)) {
-    KeyRecord key{keys.number(), read_count(keys), keys.text()};
-    if (fold_cdx) key.suffix = unfolder.next(key.lcp, {}, {}, key.suffix);
+    KeyRecord key{keys.number(), read_count(keys)};
+    if (has_tail_code) last.advance(key.lcp, std::string_view());
+    key.suffix = has_tail_code ? complete(last, keys).from(key.lcp) : keys.text();
     return key;
   };
   if (keys.next()) write_first(read(), lower_bound, keys_);
   while (keys.next()) read().write<Padded>(keys_);
   keys_.seal();
+  packed_tails_.seal();
 }
 
 }  // namespace prefixsort

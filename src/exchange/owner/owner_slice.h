@@ -19,13 +19,15 @@ struct HeadTag {
 // The owner's end of one slice: the heads as they grow, and at last the whole keys.
 class OwnerSlice {
  public:
-  explicit OwnerSlice(Scratch& scratch)
+  explicit OwnerSlice(Scratch& scratch, bool keeps_tails = false)
       : scratch_(scratch),
+        keeps_tails_(keeps_tails),
         heads_(scratch),
         open_(scratch),
         unsettled_(scratch),
         asks_(scratch),
-        keys_(scratch) {}
+        keys_(scratch),
+        packed_tails_(scratch) {}
 
   void take_heads(PacketReader heads, std::string_view lower_bound);
   // Whether the origin still has parts of these keys.
@@ -46,20 +48,25 @@ class OwnerSlice {
   const SpillBuffer& asks() const { return asks_; }
   void take_growth(PacketReader growth);
 
-  void take_tails(PacketReader tails, bool fold_cdx);
-  void take_whole(PacketReader&& keys, std::string_view lower_bound = {}, bool fold_cdx = false);
+  void take_tails(PacketReader tails);
+  void take_whole(PacketReader&& keys, std::string_view lower_bound = {});
   const SpillBuffer& keys() const { return keys_; }
+  // If it keeps tails: for each key, a sized packed tail, which may be empty.
+  const SpillBuffer& packed_tails() const { return packed_tails_; }
 
  private:
   void reopen(PacketReader* growth);
+  Padded complete(KeyBuffer& key, PacketReader& record);
 
   Scratch& scratch_;
+  bool keeps_tails_;
   SpillBuffer heads_;
   SpillBuffer open_;
   SpillBuffer unsettled_;
   SpillBuffer asks_;
   std::vector<SpillBuffer> growth_;  // of each round: tag, text
   SpillBuffer keys_;
+  SpillBuffer packed_tails_;
   unsigned rounds_ = 0;
   bool any_tied_ = false;
 };

@@ -14,7 +14,8 @@ RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing
       borrow_(std::move(borrow)),
       packing_(std::move(packing)),
       positions_(sources) {
-  for (size_t position = 0; position < sources; ++position) slices_.emplace_back(scratch_);
+  for (size_t position = 0; position < sources; ++position)
+    slices_.emplace_back(scratch_, !packing_.fast_network);
   std::iota(positions_.begin(), positions_.end(), 0);
 }
 
@@ -24,7 +25,7 @@ void RangePull::settle_order(const Bounds& bounds) {
     slices_[at].take_heads({reply, packing_.model.get()}, bounds.from);
   };
   heads.take_whole = [&](size_t at, const SpillBuffer& reply) {
-    slices_[at].take_whole({reply, packing_.model.get()}, bounds.from, packing_.fold_cdx);
+    slices_[at].take_whole({reply, packing_.model.get()}, bounds.from);
     ++whole_slices_;
   };
   heads.expect_keys = [&](uint64_t packed_bytes) {
@@ -79,6 +80,9 @@ void RangePull::merge_open_heads() {
 }
 
 void RangePull::merge(SegmentWriter& out) {
+  if (packing_.has_tail_code() && !packing_.fast_network && packing_.model->id() == out.model_id()) {
+    for (const OwnerSlice& slice : slices_) out.take_over_tails(slice.packed_tails());
+  }
   if (positions_.empty()) {
     std::vector<const SpillBuffer*> keys;
     for (const OwnerSlice& slice : slices_) keys.push_back(&slice.keys());
@@ -89,7 +93,7 @@ void RangePull::merge(SegmentWriter& out) {
            {.step = pb::SliceRequest::TAILS,
             .positions = positions_,
             .take = [&](size_t at, const SpillBuffer& reply) {
-              slices_[at].take_tails({reply, packing_.model.get()}, packing_.fold_cdx);
+              slices_[at].take_tails({reply, packing_.model.get()});
             }});
   std::vector<SuffixRecordCursor> keys;
   for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());

@@ -56,7 +56,7 @@ TEST(RangePull, ManyTiesWithATrainedModel) {
   training.set_max_bytes(64 << 10);
   *plan.mutable_models() = train_models(exchange.sources[0], training, 1 << 20);
   exchange.options = {.packing = Plan(plan).packing, .packet_bytes = 16 << 10};
-  ASSERT_NE(exchange.options.packing.model, nullptr);
+  ASSERT_FALSE(exchange.options.packing.model->empty());
   TestChannel channel = exchange.channel();
   const auto pulled = exchange.pull(channel);
   expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));

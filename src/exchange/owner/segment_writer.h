@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/slots.h"
+#include "base/spill_buffer.h"
 #include "exchange/key_buffer.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/recovery/order.h"
@@ -38,6 +39,10 @@ class SegmentWriter {
   };
   SegmentWriter(File file, Options options);
 
+  uint64_t model_id() const { return options_.model->id(); }
+  // For all sources in turn, or none: a sized text for each of its keys, which is the packed tail or empty.
+  void take_over_tails(const SpillBuffer& tails) { packed_tails_.emplace_back(tails); }
+
   void add(uint32_t position, std::string_view key, uint64_t count);
   // The same for a key that is `entry.lcp` bytes of the one before it, and then `entry.key`, which is padded.
   void add_suffix(uint32_t position, const Entry& entry);
@@ -46,13 +51,16 @@ class SegmentWriter {
   [[gnu::always_inline]] void add_source(uint32_t position, bool is_first) {
     is_first ? order_.add_key(position) : order_.add_to_last_key(position);
     if (options_.recovery != nullptr) options_.recovery->note_source(position);
+    if (packed_tails_.empty()) return;
+    invariant(packed_tails_[position].more(), "each key has a record of its tail");
+    packed_tail_ = Padded(packed_tails_[position].fields().sized());
   }
   [[gnu::always_inline]] void add_key(Padded key, uint32_t lcp, uint64_t count) {
     const Entry entry{key, lcp, options_.layout.unique() ? 1 : count};
     if (options_.turns != nullptr && key.size() >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
       turn_ = options_.turns->turn.take(options_.check);
-    file_.add<Padded>(entry);
-    if (options_.recovery != nullptr) options_.recovery->add(entry);
+    file_.add<Padded>(entry, packed_tail_);
+    if (options_.recovery != nullptr) options_.recovery->add(entry, packed_tail_);
     summary_.add({key, lcp, count});
     if (summary_.distinct_keys() % 4096 == 0) options_.check();
   }
@@ -66,6 +74,8 @@ class SegmentWriter {
   KeyFileWriter file_;
   OrderWriter order_;
   RangeSummary summary_;
+  std::vector<SpillBuffer::Reader> packed_tails_;
+  Padded packed_tail_;  // from the last source
   // The key that is held back until the next one shows whether it repeats.
   KeyBuffer key_;
   uint32_t lcp_ = 0;

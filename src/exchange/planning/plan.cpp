@@ -23,15 +23,18 @@ pb::Bounds Bounds::to_message() const {
   return message;
 }
 
+bool Packing::has_tail_code() const { return model->codes().tails.has_value(); }
+
+Fallback Packing::fallback() const {
+  if (has_tail_code()) return Fallback::kNone;
+  return model->codes().words ? model->codes().words->fallback() : Fallback::kZstd;
+}
+
 Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secret(message.secret()) {
   packing.fast_network = message.optimize_cpu();
   packing.whole_keys = message.models().whole_keys();
-  packing.fold_cdx = message.models().fold_cdx();
   packing.long_heads = message.models().long_heads();
-  packing.key_model = KeyModel::cached(message.models().key_model());
-  if (const auto& words = packing.key_model->codes().words) packing.model = {packing.key_model, &*words};
-  if (const std::string& stored = message.models().text_model(); !stored.empty())
-    packing.model = std::make_shared<const TextModel>(stored);
+  packing.model = KeyModel::cached(message.models().key_model());
 }
 
 }  // namespace prefixsort

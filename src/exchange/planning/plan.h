@@ -25,17 +25,16 @@ struct Bounds {
 // How the pieces of keys are packed for the wire.
 struct Packing {
   Codec codec = Codec::kSmall;
-  std::shared_ptr<const TextModel> model;  // may be null
-  bool fast_network = false;               // CPU is dearer than bytes
-  bool whole_keys = false;                 // a slice goes whole, in one round, if it can pay for that
-  bool fold_cdx = false;                   // tails and whole keys go folded
-  bool long_heads = false;  // a CDX line's first head takes in its timestamp, if its slice can pay for that
-  std::shared_ptr<const KeyModel> key_model = KeyModel::none();
+  std::shared_ptr<const KeyModel> model = KeyModel::none();
+  bool fast_network = false;  // CPU is dearer than bytes
+  bool whole_keys = false;    // a slice goes whole, in one round, if it can pay for that
+  bool long_heads = false;    // a CDX line's first head takes in its timestamp, if its slice can pay for that
 
   const std::shared_ptr<const KeyModel>& model_for_files() const {
-    return fast_network ? KeyModel::none() : key_model;
+    return fast_network ? KeyModel::none() : model;
   }
-  Fallback fallback() const { return model ? model->fallback() : Fallback::kZstd; }
+  bool has_tail_code() const;
+  Fallback fallback() const;
 };
 
 // What origins and owners must agree on.

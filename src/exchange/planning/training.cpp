@@ -43,19 +43,6 @@ bool should_keys_go_whole(const SourceRuns& runs, bool wanted) {
   return (wanted || 3 * packed.size() < prefix_bytes) && slice_budget.covers(packed.size() * 5 / 4);
 }
 
-// Folding takes time, so it must save a fiftieth.
-bool is_worth_folding(const SourceRuns& runs) {
-  uint64_t plain_bytes = 0;
-  std::string folded;
-  visit_places(runs, 32, 1 << 10, [&](const Entry& entry, size_t /*prefix*/) {
-    const std::string_view key = entry.key.substr(0, 16 << 10);
-    plain_bytes += key.size();
-    append_folded(key, 0, folded);
-    return key.size() + 1;
-  });
-  return folded.size() * 50 < plain_bytes * 49;
-}
-
 // Captures of one URL tie until their timestamps, round after round, unless their first heads take those in.
 // That doubles the sorting bytes of other CDX lines. So unless fewer rounds are `wanted`, many URLs must
 // repeat.
@@ -65,19 +52,24 @@ bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
   constexpr size_t kTimestampBytes = 15;
   SliceBudget slice_budget;
   uint64_t keys = 0;
+  uint64_t names = 0;
   uint64_t repeats = 0;
   std::string heads;
+  if (runs.empty()) return false;
   const KeyFile& run = **std::ranges::max_element(runs, {}, &KeyFile::blocks);
-  for (uint64_t place = 0; place < kPlaces; ++place) {
+  for (uint64_t place = 0; place < kPlaces && run.blocks() > 0; ++place) {
     SliceCursor cursor(runs, {run.first_key(place * run.blocks() / kPlaces)});
     for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
-      const std::string_view name = entry.key.substr(0, capture_name_bytes(entry.key.substr(0, 4 << 10)));
+      const std::string_view name =
+          entry.key.substr(0, TailCode::split(Padded(entry.key.substr(0, 4 << 10))).value_or(0));
       slice_budget.earn_first_head(entry.count, prefix);
+      names += name.empty() ? 0 : 1;
       repeats += !name.empty() && prefix + kTimestampBytes > name.size() ? 1 : 0;
       heads.append(name.substr(std::min<size_t>(entry.lcp, name.size()))) += '\n';
       return ++keys % kPlaceKeys != 0;
     });
   }
+  if (2 * names <= keys) return false;
   std::string packed;
   pack(heads, Codec::kBalanced, packed);
   // A model sends about two thirds of what zstd does. Where rounds are dear, it is enough if many slices pay.
@@ -86,59 +78,29 @@ bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
 }
 
 // Places are starts of blocks. A sample that repeats one would make the model's trial look too good.
-uint64_t places_in(const SourceRuns& runs) {
+// If keys `are_cut` into heads and tails on the wire, a quarter are cut here too.
+KeySample sample_keys(const SourceRuns& runs, uint64_t sample_bytes, bool are_cut) {
   uint64_t blocks = 0;
   for (const auto& run : runs) blocks += run->blocks();
-  return std::clamp<uint64_t>(blocks, 1, 256);
-}
-
-KeySample sample_keys(const SourceRuns& runs, uint64_t sample_bytes) {
-  const uint64_t places = places_in(runs);
+  const uint64_t places = std::clamp<uint64_t>(blocks, 1, 256);
   const uint64_t place_bytes = sample_bytes / places;
   KeySample sample;
-  visit_places(runs, places, place_bytes,
-               [&](const Entry& entry, size_t /*prefix*/) { return sample.add_cut(entry, place_bytes); });
-  return sample;
-}
-
-// Stretches of heads and of tails in turn, cut as they will be sent.
-std::string sample_pieces(const SourceRuns& runs, const pb::Models& way, uint64_t sample_bytes) {
-  const uint64_t places = places_in(runs);
-  const uint64_t place_bytes = sample_bytes / places;
-  constexpr size_t kLongTailBytes = 128;
-  constexpr size_t kGrowthBytes = 20;
-  std::string sample;
-  sample.reserve((places + 16) * place_bytes);
-  std::string tails;
-  size_t stretch_start = 0;
-  size_t keys = 0;
   HeadWish wishes;
+  uint64_t keys = 0;
+  std::vector<std::pair<std::string, uint32_t>> cut;  // keys, and the sizes of their heads
   visit_places(runs, places, place_bytes, [&](const Entry& entry, size_t prefix) {
-    const size_t before_bytes = sample.size() + tails.size();
     const size_t size = entry.key.size();
-    const size_t name_bytes = way.fold_cdx() ? capture_name_bytes(entry.key) : 0;
     const size_t wanted = prefix + SliceBudget::kFirstStepBytes + wishes.next(prefix - entry.lcp);
-    size_t head = way.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
-    // Some slices cannot pay for long heads, and some short heads grow.
-    const size_t turn = keys++ % 8;
-    if (way.long_heads() && turn != 1) head = std::max(head, name_bytes);
-    size_t grown = head;
-    if (turn % 4 == 0 && size - head > kLongTailBytes)
-      grown = way.fold_cdx() ? std::max(head, name_bytes) : end_of_word(entry.key, head + kGrowthBytes, size);
-    const auto add = [&](size_t from, size_t to, bool fold_cdx, std::string& out) {
-      append_piece(entry.key.substr(0, std::min(to, from + place_bytes)), from, fold_cdx, out);
-    };
-    add(entry.lcp, head, way.fold_cdx() && way.whole_keys(), sample);
-    if (head < grown) add(head, grown, false, tails);
-    if (grown < size) add(grown, size, way.fold_cdx(), tails);
-    const size_t after_bytes = sample.size() + tails.size();
-    if (after_bytes - stretch_start >= place_bytes) {
-      sample += std::exchange(tails, {});
-      stretch_start = after_bytes;
+    if (are_cut && keys++ / 32 % 4 == 0 && size <= place_bytes) {
+      cut.emplace_back(entry.key, end_of_word(entry.key, std::min(size, wanted), size));
+      return sample.add_cut({entry.key.substr(0, cut.back().second), entry.lcp, entry.count}, place_bytes);
     }
-    return after_bytes - before_bytes;
+    size_t bytes = 0;
+    for (const auto& [key, head_bytes] : std::exchange(cut, {}))
+      bytes += sample.add_cut({key, head_bytes}, place_bytes);
+    return bytes + sample.add_cut(entry, place_bytes);
   });
-  return sample += tails;
+  return sample;
 }
 
 }  // namespace
@@ -147,9 +109,6 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   pb::Models models;
   models.set_whole_keys(request.for_changes() || should_keys_go_whole(runs, request.wants_whole_keys()));
   if (request.max_bytes() == 0) return models;
-  models.set_fold_cdx(is_worth_folding(runs));
-  models.set_long_heads(models.fold_cdx() && !models.whole_keys() &&
-                        should_heads_be_long(runs, request.wants_whole_keys()));
   // Links wait for the training, so beyond this a larger sample pays only in a larger job.
   constexpr uint64_t kGoodSampleBytes = 5 << 19;
   const uint64_t useful_bytes =
@@ -157,9 +116,9 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   sample_bytes = std::min(useful_bytes, sample_bytes);
   // Every file holds the key model, so it takes only half of what the job can pay for.
   const uint64_t model_bytes = request.max_bytes() / 2;
-  models.set_key_model(KeyModel::train(sample_keys(runs, sample_bytes), model_bytes));
-  if (models.fold_cdx())
-    models.set_text_model(TextModel::train(sample_pieces(runs, models, sample_bytes), model_bytes, true));
+  models.set_long_heads(!models.whole_keys() && should_heads_be_long(runs, request.wants_whole_keys()));
+  const bool are_cut = !models.whole_keys() && !models.long_heads();
+  models.set_key_model(KeyModel::train(sample_keys(runs, sample_bytes, are_cut), model_bytes));
   return models;
 }
 

@@ -23,10 +23,10 @@ class RecoveryWriter {
 
   // Takes every key of the range, each after its sources.
   [[gnu::always_inline]] void note_source(uint32_t position) { is_covered_ |= covered_.at(position); }
-  [[gnu::always_inline]] void add(const Entry& entry) {
+  [[gnu::always_inline]] void add(const Entry& entry, Padded packed_tail = {}) {
     lcp_ = std::min(lcp_, entry.lcp);
     if (std::exchange(is_covered_, false))
-      file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count});
+      file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count}, packed_tail);
   }
   void add_order_record(std::string_view record) { file_.add_record(Section::kOrder, record); }
   void finish(const pb::SegmentMetadata& segment);

@@ -103,8 +103,8 @@ bool Planner::advance() {
   }
   const std::optional<pb::Models> models = training_ ? training_->models : pb::Models();
   if (!models) return false;
-  // The ranges get what they leave over.
-  draft.sizing.training.set_max_bytes(models->key_model().size() + models->text_model().size());
+  // The ranges get what it leaves over.
+  draft.sizing.training.set_max_bytes(models->key_model().size());
   if (!job_.plan) store(draft);
   if (!job_.plan) return false;
 

@@ -2,14 +2,13 @@
 
 #include <gtest/gtest.h>
 
-#include "gen/test_keys.h"
+#include "format/test_models.h"
 
 namespace prefixsort {
 namespace {
 
 Packing trained_on(const char* kind, Fallback expected) {
-  const std::string stored = TextModel::train(generated_lines(kind, 1 << 20), 64 << 10, true);
-  Packing packing{.model = std::make_shared<TextModel>(stored)};
+  Packing packing{.model = model_of(generated_keys(kind, 1 << 20), 64 << 10)};
   EXPECT_EQ(packing.fallback(), expected);
   return packing;
 }

@@ -89,7 +89,8 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; {} of {} slices came whole{}",
         command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
-        pull.whole_slices(), source_set.size(), packing.fold_cdx ? "; CDX lines were folded" : "");
+        pull.whole_slices(), source_set.size(),
+        packing.has_tail_code() ? "; CDX lines were folded by a tail code" : "");
     for (const NodeId origin : outcome.troubled()) {
       log("slice_asked_again", "job {}: range {} was finished after node {} was asked again", job_name(job),
           command.range(), origin);

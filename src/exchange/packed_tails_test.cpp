@@ -1,6 +1,7 @@
-// Jobs whose tails and whole keys travel as folded CDX lines.
+// Jobs whose CDX lines travel with packed tails.
 #include "exchange/planning/training.h"
 #include "exchange/test_exchange.h"
+#include "format/test_models.h"
 
 namespace prefixsort {
 namespace {
@@ -20,7 +21,17 @@ Origins cdx_origins(uint64_t seed) {
   return origins;
 }
 
-TEST(FoldedKeys, ArriveUnchangedAndInFewerBytes) {
+const std::shared_ptr<const KeyModel>& cdx_model() {
+  static const auto model = [] {
+    KeyCounts keys;
+    for (uint64_t seed = 1; seed < 30; seed += 3) keys.merge(keys_within(cdx_origins(seed)));
+    return model_of(keys);
+  }();
+  EXPECT_TRUE(Packing{.model = model}.has_tail_code());
+  return model;
+}
+
+TEST(PackedTails, ArriveUnchangedAndInFewerBytes) {
   std::array<size_t, 2> sent_bytes{};
   for (uint64_t seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(seed);
@@ -30,11 +41,12 @@ TEST(FoldedKeys, ArriveUnchangedAndInFewerBytes) {
     exchange.options.packing.codec = Codec::kNone;
     exchange.options.packing.whole_keys = seed % 8 < 4;
     exchange.options.packing.long_heads = seed % 3 == 1;
-    for (const bool fold_cdx : {false, true}) {
-      exchange.options.packing.fold_cdx = fold_cdx;
+    for (const bool packs : {false, true}) {
+      exchange.options.packing.model = packs ? cdx_model() : KeyModel::none();
       TestChannel channel = exchange.channel();
       channel.change_reply = [&](const TestChannel::Call&, const pb::SliceReply& reply) {
-        sent_bytes[fold_cdx ? 1 : 0] += reply.packet().size();
+        if (seed % 4 != 3 && seed % 3 != 0)  // these have lines without noise
+          sent_bytes[packs ? 1 : 0] += reply.packet().size();
       };
       expect_entries(KeyFileCursor(*exchange.pull(channel).segment),
                      keys_within(origins, exchange.options.bounds));
@@ -62,7 +74,7 @@ TEST(LongHeads, SettleRepeatedCapturesWithoutATie) {
   const Origins origins = captured_urls(4, 20);
   TestExchange exchange(origins, 1);
   exchange.options.packet_bytes = 64 << 10;
-  exchange.options.packing = {.fold_cdx = true};
+  exchange.options.packing = {.model = cdx_model()};
   EXPECT_GT(exchange.pull().metadata.tie_rounds(), 0U);
   exchange.options.packing.long_heads = true;
   const auto pulled = exchange.pull();
@@ -74,7 +86,7 @@ TEST(LongHeads, GiveWayToShortOnesIfTheSliceCannotPay) {
   const Origins origins = captured_urls(1, 300);
   TestExchange exchange(origins, 1);
   exchange.options.packet_bytes = 64 << 10;
-  exchange.options.packing = {.fold_cdx = true, .long_heads = true};
+  exchange.options.packing = {.model = cdx_model(), .long_heads = true};
   TestChannel channel = exchange.channel();
   const auto pulled = exchange.pull(channel);
   expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));
@@ -98,12 +110,17 @@ TEST(LongHeads, TrainingChoosesThemIfUrlsRepeatOrTheyAreWantedButOnlyIfAffordabl
   EXPECT_FALSE(are_long(2));
 }
 
-TEST(FoldedKeys, TrainingChoosesThemOnlyForCdxLines) {
+TEST(PackedTails, TrainingChoosesThemOnlyForCdxLines) {
   const TestExchange exchange({cdx_origins(1)[0], {{"https://example.org/a b", 1}}}, 1);
   pb::TrainModels request;
   request.set_max_bytes(4 << 10);
-  EXPECT_TRUE(train_models(exchange.sources[0], request, 1 << 20).fold_cdx());
-  EXPECT_FALSE(train_models(exchange.sources[1], request, 1 << 20).fold_cdx());
+  const auto has_tail_code = [&](size_t source) {
+    return Packing{.model =
+                       KeyModel::cached(train_models(exchange.sources[source], request, 1 << 20).key_model())}
+        .has_tail_code();
+  };
+  EXPECT_TRUE(has_tail_code(0));
+  EXPECT_FALSE(has_tail_code(1));
 }
 
 }  // namespace
