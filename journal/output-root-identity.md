@@ -43,11 +43,21 @@ A node therefore opens each folder on the way before it says that a mark is abse
 - Each export waits for every running node's answer, where the vote stopped at a majority. A mount that has just begun to hang costs 20 s, one that is known to 2 s, and a store that one node cannot reach up to 30 s.
 - Each node gets two small calls an export, and makes one `stat` or HEAD a part.
 - Three cases demanded a first export's success among machines that differ. They now accept a clear failure there, name the root, and then demand all that they did. The control of a fourth names it too.
-- Nothing detects it if every machine that answers is stale in the same way: at the first export, if those are most machines, or after a copy, if they are two.
+- Nothing detects it if most machines are stale in the same way, unless another sees a copy or no identity is recorded yet.
 
 ## A tester's try
 
 A model that did not write the rule read the four changed cases. Each gives up success only where two places look alike, and demands it once the root is named.
 
 It then moved three machines of five to a new server, without `output-root set`. With a copy on a full server, the export failed clearly. With an empty server, or a copy that hangs, it went to the old one
-and exited 0. That is open, as `two-machines-keep-replaced-root`. The record could say how many machines saw the root, and an export could need most of them. That was not built.
+and exited 0. The case is `two-machines-keep-replaced-root`.
+
+Now every export needs what the first did: most machines must find the root. Those that `output-root set --node` left out are not counted, and the record has their number. The count only refuses; it never picks the other view.
+
+| Other option, not built | Why not |
+|---|---|
+| Record how many machines saw the root | After growth from 3 machines to 100, two stale ones would be enough again |
+| Refuse if any machine has lost the root | One bare mount point among 800 would stop all exports |
+
+It has three costs. An export fails while half of the machines are down. A server that stalls for only some machines is awaited for one minute, not ten.
+And `most-nodes-export-to-old-mount` demanded success in the very state in which the new case demands a refusal: three machines of five see an empty folder. It now accepts a clear failure, names the root, and then demands all that it did.

@@ -47,10 +47,12 @@ bool NodeWork::admit_by(const Test& test, Until until) {
     worker.test_reply.reset();
   }
   const int64_t start_ms = last_busy_ms_ = steady_ms();
-  const auto has_passed = [](const Worker& worker) { return worker.admission == Admission::kPassed; };
+  size_t passed = 0;
   const auto may_pass = [&](const Worker& worker) {
-    return has_passed(worker) || (worker.up && worker.admission == Admission::kUntested &&
-                                  steady_ms() - start_ms < (worker.hangs ? kHangPatienceMs : kPatienceMs));
+    // A server that stalls for all is waited out. One that stalls for some may be another server.
+    const int64_t patience_ms = worker.hangs && passed == 0 ? kHangPatienceMs : kPatienceMs;
+    return worker.admission == Admission::kPassed ||
+           (worker.up && worker.admission == Admission::kUntested && steady_ms() - start_ms < patience_ms);
   };
   const auto is_awaited = [&](const Worker& worker) {
     return worker.up && !worker.test_reply &&
@@ -58,14 +60,19 @@ bool NodeWork::admit_by(const Test& test, Until until) {
   };
   const auto is_settled = [&] {
     const bool have_answered = std::ranges::none_of(workers_, is_awaited);
-    if (count_machines(has_passed) >= until.machines) return have_answered || !until.all_answer;
+    passed = admitted_machines();
+    if (passed >= until.machines) return have_answered || !until.all_answer;
     return have_answered && std::ranges::any_of(workers_, &Worker::up) &&
            count_machines(may_pass) < until.machines;
   };
   Calls calls(client_.network(), [] {});
   while (!is_settled()) turn(calls, {}, {});
   for (Worker& worker : workers_) worker.running.clear();
-  return count_machines(has_passed) >= until.machines;
+  return passed >= until.machines;
+}
+
+size_t NodeWork::admitted_machines() const {
+  return count_machines([](const Worker& worker) { return worker.admission == Admission::kPassed; });
 }
 
 std::vector<Reply> NodeWork::test_replies() const {

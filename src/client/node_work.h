@@ -35,6 +35,7 @@ class NodeWork {
   };
   // From now on, a node gets tasks only once it has passed the test. False if too few machines can.
   bool admit_by(const Test& test, Until until);
+  size_t admitted_machines() const;
   // By node. For one that has not answered, an error says why.
   std::vector<Reply> test_replies() const;
 

@@ -31,6 +31,13 @@ size_t count_machines(const ClusterClient& client) {
 // What one machine alone sees may be its own disk.
 size_t least_witnesses(const ClusterClient& client) { return std::min<size_t>(2, count_machines(client)); }
 
+// A few machines may be those that missed a move, and silence is not agreement: while the right server is
+// away, only the stale ones answer.
+size_t most_machines(const ClusterClient& client, size_t left_out) {
+  const size_t all = count_machines(client);
+  return std::max(least_witnesses(client), ((all - std::min(all, left_out)) / 2) + 1);
+}
+
 // Its identity is 0 if it has no record.
 pb::OutputRoot find_record(const pb::OutputRootList& list, const std::string& path) {
   const auto found = std::ranges::find(list.roots(), path, &pb::OutputRoot::path);
@@ -73,8 +80,7 @@ NamedRoot give_identity(NodeWork& work, const std::string& path, NodeId named,
   step.set_root(path);
   const std::string root = admit_markers(work, step, named);
   step.set_mark(change_mark(work, step, pb::RootStep::PUT_MARK));
-  // Silence is not agreement: while the right server is away, only the stale machines answer.
-  const size_t least = named == kNoNode ? (count_machines(client) / 2) + 1 : least_witnesses(client);
+  const size_t least = named == kNoNode ? most_machines(client, 0) : least_witnesses(client);
   const RootSurvey survey(work, step, sees_mark, {.machines = least, .all_answer = true});
   const bool is_disputed = named == kNoNode && !survey.nodes(sees_other_than(root)).empty();
   if (is_disputed || !survey.has_enough()) {
@@ -89,6 +95,10 @@ NamedRoot give_identity(NodeWork& work, const std::string& path, NodeId named,
   pb::RecordOutputRoot& record = *request.mutable_record_output_root();
   record.mutable_root()->set_path(root);
   record.mutable_root()->set_identity(step.mark());
+  if (named != kNoNode) {
+    const size_t all = count_machines(client);
+    record.mutable_root()->set_machines_left_out(all - std::min(all, work.admitted_machines()));
+  }
   record.set_replaces(find_record(before, root).identity());
   const pb::OutputRoot recorded = find_record(client.ask<pb::OutputRootList>(request), root);
   if (recorded.identity() == step.mark()) return {recorded, survey.nodes(sees_mark)};
@@ -119,7 +129,7 @@ void rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::stri
   step.set_target(target);
   *step.mutable_recorded()->add_roots() = root;
   step.set_mark(change_mark(work, step, pb::RootStep::PUT_MARK));
-  const size_t least = least_witnesses(work.client());
+  const size_t least = most_machines(work.client(), root.machines_left_out());
   const RootSurvey survey(work, step, sees_mark, {.machines = least, .all_answer = true});
   if (const auto sees_copy = sees_other_than(root.path()); !survey.nodes(sees_copy).empty()) {
     if (!RootSurvey(work, step, sees_mark).has_enough())

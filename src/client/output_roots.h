@@ -12,7 +12,8 @@ namespace prefixsort {
 // A root that has none gets one if the machines agree.
 pb::OutputRoot admit_by_identity(NodeWork& work, const std::string& target);
 // A copy of a root has its identity too. This throws if machines that find the identity differ on a new mark,
-// and admits only nodes that find that. The mark stays among the target's drafts, for the caller to clear.
+// or too few find it, and admits only nodes that do. It stays among the target's drafts, for the caller to
+// clear.
 void rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::string& target);
 
 struct NamedRoot {
