@@ -1,5 +1,7 @@
 # Fewer bytes for the mirror
 
+This describes releases up to 0.7.0. [One stored form](one-stored-form.md) replaced it.
+
 ## The problem
 
 Segments are stored with zstd so that reads are fast, and the mirror sent them as stored: 0.36 of the input N for URLs

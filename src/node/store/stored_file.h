@@ -41,7 +41,7 @@ struct Content {
 
   // Whether only reading them can show that the runs are this source's.
   bool has_unproven_runs() const;
-  // One name's keys may be stored whole or as a delta, and tight or not.
+  // One name's keys may be stored whole or as a delta, and with any model.
   bool has_form_of(const Content& other) const;
   // Whether this delta was made from that segment.
   bool fits(const pb::FileInfo& parent) const;
