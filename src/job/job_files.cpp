@@ -70,7 +70,8 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
     add_once(attempts_of_range[attempt.metadata.range()], name.id());
     changed_ranges.push_back(attempt.metadata.range());
     if (name.kind() == pb::KIND_SEGMENT) {
-      add_once(attempt.copies, node);
+      // The first copies are read first and kept if there are too many, and the latest news is the surest.
+      if (std::ranges::count(attempt.copies, node) == 0) attempt.copies.insert(attempt.copies.begin(), node);
     } else if (std::ranges::none_of(attempt.recovery_files, is_named(node, name))) {
       attempt.recovery_files.push_back({node, name.serial(), to_ids(info.covers())});
     }
