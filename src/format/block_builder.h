@@ -42,12 +42,14 @@ class BlockBuilder {
                         Codec general = Codec::kLight);
 
   // Whether the block must be finished before this entry is added. It waits for an entry that shares little
-  // with the one before, as that makes a short separator.
+  // with the one before, as that makes a short separator. The start that they share is already in the block,
+  // and does not count against the wait, however long it is.
   bool ends_before(const Entry& next) const {
     if (weight_ < full_weight_) [[likely]]
       return false;
-    const size_t separator_bytes = std::min<size_t>(next.lcp - std::min(next.lcp, least_lcp_), 4 << 10);
-    return weight_ >= full_weight_ + (16 * separator_bytes);
+    const size_t shared_bytes = next.lcp - std::min(next.lcp, least_lcp_);
+    const size_t shared_text_bytes = std::min(shared_bytes, columns_.text.size());  // tails come whole
+    return weight_ >= full_weight_ + shared_text_bytes + (15 * std::min<size_t>(shared_bytes, 4 << 10));
   }
 
   // The key has no LF, and the count is any number. `Text` may be Padded, which is quicker.
