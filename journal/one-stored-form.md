@@ -1,0 +1,62 @@
+# One stored form
+
+## The problem
+
+Release 0.7.0 stored a segment in two forms. The owner wrote a quick one. For the mirror it unpacked that, trained a model, and packed a *tight* one, half the size and
+three times as dear to read ([pack-once.md](pack-once.md)). A third form existed only on the wire ([mirror-transfer.md](mirror-transfer.md)).
+So keys were packed three times, a range that lost its first copy stayed slow, and the leader, the compactor and readers all had to know which copy was which.
+
+[Small blocks](small-blocks.md) and an [index](key-file-5.md) make one file both small and quick to seek in. Now the owner writes that file, and every copy of it is the same bytes.
+The price is paid before commit: see [tails-on-the-wire.md](tails-on-the-wire.md).
+
+## What was deleted
+
+Without tests, the change took out 2,033 lines and added 1,215.
+
+| Gone | In its place |
+|---|---|
+| The writer of tight copies, and each node's own models for them | The job's model. The reader stays, in `format/legacy` |
+| The *pagers*, which repacked segments and chunks for the wire, the restorer at the other end, and the pace that chose between them and stored bytes | A plain copy. The model is left out if the target has it loaded |
+| The parcel, a wire format for recovery files and deltas | A key file. Two cases are written again on arrival: a recovery file sent without its order, and a small delta |
+| The leader's knowledge of forms, and a second threshold in the compactor | Nothing |
+| Holders that unpack tight blocks for every reader | Stored blocks and the model, once a reader has had 96 KB. Look-ups, files of older releases, and HTTP reads through nodes under 256 MiB still get blocks that need no model |
+
+## Which model a file gets
+
+Each file holds its model, so that it can be copied and read alone. A model must therefore save more than its own size in each file.
+
+| File | Model |
+|---|---|
+| A job's segment or recovery file | The job's, or none with `--optimize cpu` |
+| A rebuilt segment | That of its recovery file |
+| A delta | That of the whole file below it, if the new keys, front-coded, are eight times the model's size. Otherwise none, but it travels packed by the job's model, which both ends have |
+| A rewritten segment | The best of three: its own, none, and a rival that the node trains on up to 16 of its segments of that job |
+
+A rewrite packs eight stretches of 16 KB with each candidate, and adds the model's size. The segment's own model stays unless another saves a sixteenth.
+Without the rival, a table that began with 1 KB, with other keys or in an old release would never get a good model. `tests/test_stored_form.py` holds the first two to 1.15 times a fresh table.
+Training borrows the sort's memory, so a rewrite beside a sort may have no rival. Each holder rewrites by itself, so after that two copies have the same keys, but perhaps not the same bytes.
+
+## How stored bytes are proved before commit
+
+With two forms, a packer's bug spoiled one copy. Now it would spoil both, and checksums would not show it, since they are taken of packed bytes.
+
+1. The writer decodes each block that it has packed, and compares a digest of the keys and counts, in order, with what it was given. If they differ, the file is never published.
+2. A copy's target syncs the file, and reads it back past the page cache against its checksums. So does a node that rewrites one.
+3. The leader commits only if the ranges' counts and digests add up to the input's.
+
+Step 1 takes 1.7 of an owner's 4.8 s a GB of URLs. It shows that this program reads the block. That later ones do is up to the tests on stored files.
+
+## What losing the pagers costs
+
+These figures are from when the pagers were built, and were not measured again.
+
+- **A copy no longer leaves out the keys that its target has** in its runs or recovery file. Among four nodes that was half of them: on thin links URLs took 0.112 N with pages, and 0.144 N as tight copies. Among eight it was 0.146 against 0.148.
+  Keys that no model shrinks lose most: 0.58 of the stored bytes against 0.93, on four nodes.
+- **Loaded chunks travel as the zstd frames that they are stored in.** On four nodes at 50 Mbit/s, `load --local` took 0.31 N and 10.5 s with pages, and 0.50 N and 13.5 s without.
+
+Pages were used only while the link was the limit, so fast links lose nothing.
+
+## What went wrong
+
+Nodes of 64 MiB reached 66 MiB on keys of 1 MiB that differ in their last byte. A block ended after each long key, so its twin became a separator of 1 MiB. The file held that a second time,
+and each writer and cursor held several copies. Now the prefix that the next key shares does not count towards ending a block.
