@@ -38,24 +38,38 @@ TEST_F(TightFile, IsRead) {
   EXPECT_EQ(totals_of(KeyFileCursor(file)), (Totals{411, 111350, 0xfb8231fe25d128c2}));
 }
 
+// As later releases stored it. The file's first keys are plain.
+std::string with_packed_first_key(std::string_view tight, const TextModel& model) {
+  const BlockParts parts = parts_of(tight);
+  std::string key = "\n";
+  key += bytes_of(static_cast<uint32_t>(checksum(parts.first_key)));
+  pack(parts.first_key, Codec::kSmall, key, &model);
+  std::string block;
+  append_block(parts.first_ordinal, key, block, [&] { block += parts.packed_body; });
+  return block;
+}
+
 // Past the block's own checksum, as a faulty codec would be.
 TEST_F(TightFile, NeverGivesWrongKeys) {
   const KeyFile file(File::open(path_));
   const TextModel model(file.record(Section::kMetadata, file.records(Section::kMetadata)));
-  const auto [begin, end] = file.extent(0);
-  const std::string tight = read_file(path_).substr(begin, end - begin);
-  ASSERT_TRUE(is_tight_block(tight));
-  std::string buffer;
-  const Totals expected = totals_of(BlockCursor(file.view_block(0, buffer)));
-  const size_t body_start = tight.size() - parts_of(tight).packed_body.size();  // its first key is plain
-  for (size_t bit = 8 * body_start; bit < 8 * tight.size(); bit += 7) {
-    std::string damaged = tight;
-    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
-    try {
-      append_loosened(damaged, model, buffer.erase());
-      EXPECT_EQ(totals_of(BlockCursor(buffer)), expected) << bit;
-    } catch (const Error& error) {
-      EXPECT_EQ(error.fault(), Fault::kCorrupt);
+  for (uint64_t block = 0; block < file.blocks(); ++block) {
+    const auto [begin, end] = file.extent(block);
+    const std::string tight = with_packed_first_key(read_file(path_).substr(begin, end - begin), model);
+    ASSERT_TRUE(is_tight_block(tight));
+    std::string buffer;
+    const Totals expected = totals_of(BlockCursor(file.view_block(block, buffer)));
+    append_loosened(tight, model, buffer.erase());
+    ASSERT_EQ(totals_of(BlockCursor(buffer)), expected);
+    for (size_t bit = 8 * kBlockHeaderBytes; bit < 8 * tight.size(); bit += 7) {
+      std::string damaged = tight;
+      damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
+      try {
+        append_loosened(damaged, model, buffer.erase());
+        EXPECT_EQ(totals_of(BlockCursor(buffer)), expected) << block << ' ' << bit;
+      } catch (const Error& error) {
+        EXPECT_EQ(error.fault(), Fault::kCorrupt);
+      }
     }
   }
 }
