@@ -77,6 +77,7 @@ BlockIndex::BlockIndex(const RecordFile& file) : file_(file) {
   ByteReader fields(coded);
   head_ = take_record<Head>(fields);
   top_ = IndexPage(std::string(fields.rest()), {});
+  if (!top_.ends_at(file.footer().keys, head_.text_bytes)) file.fail_damaged("its index does not add up");
 }
 
 BlockIndex::~BlockIndex() { PageCache::shared().forget(this); }
@@ -86,7 +87,10 @@ std::shared_ptr<const IndexPage> BlockIndex::read_page(const IndexEntry& entry) 
   ByteReader fields(stored);
   const auto sum = take_record<uint64_t>(fields);
   if (sum != checksum(fields.rest(), entry.offset)) file_.fail_damaged("its index fails its checksum");
-  return std::make_shared<const IndexPage>(std::string(fields.rest()), entry.start());
+  auto page = std::make_shared<const IndexPage>(std::string(fields.rest()), entry.start());
+  if (!page->ends_at(entry.ordinal + entry.keys, entry.position + entry.text_bytes))
+    file_.fail_damaged("its index does not add up");
+  return page;
 }
 
 std::shared_ptr<const IndexPage> BlockIndex::cached_page(const IndexEntry& entry) const {
@@ -108,8 +112,10 @@ uint64_t BlockIndex::check() const {
 bool StoredBlockCursor::next() {
   scanned_bytes_ += block_.bytes;
   while (!page_ || !page_->advance(block_)) {
-    if (!index_->top().advance(top_)) return false;
-    page_ = index_->read_page(top_);  // a scan must not push the pages of look-ups out of the cache
+    IndexEntry later = top_;
+    if (!index_->top().advance(later)) return false;
+    page_ = index_->read_page(later);  // a scan must not push the pages of look-ups out of the cache
+    top_ = std::move(later);
     page_offset_ = top_.offset;
     block_ = top_.start();
   }
@@ -117,6 +123,7 @@ bool StoredBlockCursor::next() {
 }
 
 void StoredBlockCursor::open_page() {
+  block_.keys = 0;  // so that no seek trusts it if the page cannot be read
   if (!page_ || page_offset_ != top_.offset) page_ = index_->cached_page(top_);
   page_offset_ = top_.offset;
   scanned_bytes_ = 0;

@@ -29,6 +29,10 @@ IndexPage::IndexPage(std::string coded, IndexEntry start)
     : coded_(std::move(coded)), memory_bytes_(sizeof(IndexPage) + coded_.capacity()) {
   constexpr size_t kRestartBytes = 384;
   for (IndexEntry entry = std::move(start); advance(entry);) {
+    end_ordinal_ = entry.ordinal + entry.keys;
+    end_position_ = entry.position + entry.text_bytes;
+    if (end_ordinal_ <= entry.ordinal || end_position_ <= entry.position)
+      fail(Fault::kCorrupt, "an index does not ascend");
     // Long separators are copied more seldom, so that the copies stay smaller than the page.
     if (restarts_.empty() ||
         entry.next - restarts_.back().next >= kRestartBytes + (2 * entry.separator.size()))

@@ -37,11 +37,16 @@ class IndexPage {
   void find(std::string_view key, IndexEntry& entry) const;
   void find(uint64_t IndexEntry::* measure, uint64_t goal, IndexEntry& entry) const;
 
+  bool ends_at(uint64_t ordinal, uint64_t position) const {
+    return end_ordinal_ == ordinal && end_position_ == position;
+  }
   size_t memory_bytes() const { return memory_bytes_; }
 
  private:
   std::string coded_;
   std::vector<IndexEntry> restarts_;
+  uint64_t end_ordinal_ = 0;
+  uint64_t end_position_ = 0;
   size_t memory_bytes_;
 };
 

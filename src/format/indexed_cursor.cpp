@@ -11,11 +11,17 @@ void IndexedCursor::load() {
   if (loaded_offset_ == block.offset) return;
   loaded_offset_ = UINT64_MAX;
   keys_.load(blocks_.read(), block.separator);
+  if (keys_.keys_before(keys_.entries()) != block.keys) {
+    keys_.unload();
+    fail(Fault::kCorrupt, "a block does not fit its index");
+  }
   loaded_offset_ = block.offset;
 }
 
 bool IndexedCursor::next_block() {
-  if (!blocks_.next()) return false;
+  const bool is_unread =
+      blocks_.entry().keys > 0 && loaded_offset_ != blocks_.entry().offset;  // after an error
+  if (!is_unread && !blocks_.next()) return false;
   load();
   return true;
 }

@@ -1,4 +1,5 @@
 #include "format/key_file.h"
+#include "format/key_file_layout.h"
 #include "format/reverse_cursor.h"
 #include "strings/test_keys.h"
 
@@ -192,6 +193,49 @@ TEST(IndexedFile, NoticesASoundBlockInTheWrongPlace) {
   EXPECT_TRUE(is_refused([&] { file.check(); }));
   stored.bytes.replace(bytes, bytes, write_letters('1').bytes, 0, bytes);
   EXPECT_TRUE(is_refused([&] { KeyFileCursor(file, "e").next(); }));
+}
+
+TEST(IndexedFile, ACursorThatFailedToReadSkipsNothingAfterASeek) {
+  const KeyCounts counts = numbers(300);
+  Stored stored = write(counts, {.tiny = true});
+  const KeyFile file = open(stored);
+  KeyFileCursor cursor(file);
+  ASSERT_TRUE(cursor.seek_ordinal(0));
+  const std::string sound = std::exchange(stored.bytes, {});
+  ASSERT_TRUE(is_refused([&] { cursor.seek_ordinal(200); }));
+  stored.bytes = sound;
+  KeyCounts found;
+  for (bool more = cursor.seek_ordinal(0); more; more = cursor.next())
+    ++found[std::string(cursor.entry().key)];
+  EXPECT_TRUE(found == counts) << found.size();
+}
+
+TEST(IndexedFile, AScanThatTriesAgainSkipsNothing) {
+  const KeyCounts counts = numbers(300);
+  Stored stored = write(counts, {.tiny = true});
+  const KeyFile file = open(stored);
+  IndexedCursor cursor(file.index(), file.key_model());
+  for (const Entry& entry : entries_of(counts)) {
+    const std::string sound = std::exchange(stored.bytes, {});
+    const bool has_failed = is_refused([&] { cursor.next(); });
+    stored.bytes = sound;
+    ASSERT_TRUE(!has_failed || cursor.next());
+    ASSERT_EQ(cursor.entry().key, entry.key);
+    ASSERT_EQ(cursor.entry().lcp, entry.lcp);
+  }
+}
+
+TEST(IndexedFile, RefusesAFooterThatCountsMoreKeysThanTheIndex) {
+  Stored stored = write(numbers(12), {.tiny = true});
+  key_file_layout::Footer footer{};
+  const size_t at = stored.bytes.size() - sizeof footer;
+  std::memcpy(&footer, &stored.bytes[at], sizeof footer);
+  ++footer.keys;
+  footer.checksum = checksum_of(footer, stored.bytes.substr(at - sizeof(uint64_t), sizeof(uint64_t)));
+  stored.bytes.replace(at, sizeof footer, bytes_of(footer));
+  ASSERT_EQ(open(stored).keys(), 13U);
+  EXPECT_TRUE(is_refused([&] { open(stored).check(); }));
+  EXPECT_TRUE(is_refused([&] { KeyFileCursor(open(stored)).seek_ordinal(12); }));
 }
 
 }  // namespace

@@ -54,7 +54,7 @@ class ReverseCursor {
       count_ = entry.count;
       if (keys_.ordinal() + count_ >= ordinal_) break;
     }
-    invariant(keys_.ordinal() + count_ == ordinal_, "a reverse cursor starts between entries");
+    if (keys_.ordinal() + count_ != ordinal_) fail(Fault::kCorrupt, "a file's keys do not add up");
     if (held_bytes() < kMostBytes / 4 && stretch_keys_ < ordinal_) stretch_keys_ *= 2;
   }
 
