@@ -21,31 +21,43 @@ constexpr std::string_view kMark("\x80\0", 2);
 constexpr size_t kEditsPerRecord = 512;
 enum Form : uint8_t { kAddsOne, kRemovesOne, kAny, kForms };
 
+void require(bool holds) {
+  if (!holds) [[unlikely]]
+    fail(Fault::kCorrupt, "a delta's edits do not add up");
+}
+
+// Sums of a few such numbers cannot wrap.
+uint64_t bounded(uint64_t number) {
+  require(number >> 61 == 0);
+  return number;
+}
+
 EditSums take_start(ByteReader& fields) {
   if (fields.rest().starts_with(kMark)) {
     fields.bytes(kMark.size());
-    return {fields.varint(), fields.varint(), fields.varint(), fields.varint()};
+    return {bounded(fields.varint()), bounded(fields.varint()), bounded(fields.varint()),
+            bounded(fields.varint())};
   }
-  const uint64_t parent_ordinal = fields.varint();
-  const uint64_t removed = fields.varint();
-  return {parent_ordinal - removed, removed};
+  const uint64_t parent_ordinal = bounded(fields.varint());
+  const uint64_t removed = bounded(fields.varint());
+  return {bounded(parent_ordinal - removed), removed};
 }
 
 void take_edit(ByteReader& fields, EditSums& sums) {
-  const uint64_t tagged = fields.varint();
+  const uint64_t tagged = bounded(fields.varint());
   const uint64_t form = tagged % kForms;
   sums.kept += tagged / kForms;
   if (form != kAddsOne) {
-    sums.removed += form == kAny ? fields.varint() : 1;
-    sums.removed_bytes += fields.varint();
+    sums.removed += form == kAny ? bounded(fields.varint()) : 1;
+    sums.removed_bytes += bounded(fields.varint());
   }
-  if (form != kRemovesOne) sums.added += form == kAny ? fields.varint() : 1;
+  if (form != kRemovesOne) sums.added += form == kAny ? bounded(fields.varint()) : 1;
 }
 
 void take_span(ByteReader& fields, EditSums& sums) {
-  const uint64_t tagged = fields.varint();
+  const uint64_t tagged = bounded(fields.varint());
   sums.kept += tagged / 2;
-  sums.removed += tagged % 2 == 0 ? 1 : fields.varint();
+  sums.removed += tagged % 2 == 0 ? 1 : bounded(fields.varint());
 }
 
 EditSums read_start(const KeyFile& file, uint64_t record) {
@@ -107,7 +119,7 @@ EditSums EditIndex::start_of(const KeyFile& file, uint64_t record) {
 }
 
 bool has_full_edits(const KeyFile& delta) {
-  return delta.records(Section::kOrder) == 0 ? delta.keys() == 0
+  return delta.records(Section::kOrder) == 0 ? delta.is_indexed()
                                              : delta.record(Section::kOrder, 0).starts_with(kMark);
 }
 
@@ -123,15 +135,19 @@ void EditCursor::decode(EditSums sums, ByteReader fields) {
   const bool is_full = record_.starts_with(kMark);
   at_ = 0;
   sums_.reserve(1 + std::min(fields.rest().size(), is_full ? kEditsPerRecord : kMostEdits));
-  for (sums_.assign(1, sums); !fields.done() && sums_.size() <= kMostEdits; sums_.push_back(sums))
+  for (sums_.assign(1, sums); !fields.done() && sums_.size() <= kMostEdits; sums_.push_back(sums)) {
     is_full ? take_edit(fields, sums) : take_span(fields, sums);
+    bounded(sums.kept | sums.removed | sums.removed_bytes | sums.added);
+  }
   decoded_bytes_ = record_.size() - fields.rest().size();
 }
 
 void EditCursor::load(uint64_t record) {
   at_ = 0;
   if (record >= records() || record + 1 == next_record_) return;
+  const EditSums start = record == 0 ? EditSums() : sums_.back();
   load(file_->record(Section::kOrder, record));
+  if (record == 0 || record == next_record_) require(sums_.front() == start);
   next_record_ = record + 1;
 }
 

@@ -20,6 +20,7 @@ struct EditSums {
 
   uint64_t parent_ordinal() const { return kept + removed; }
   uint64_t ordinal() const { return kept + added; }
+  bool operator==(const EditSums&) const = default;
 };
 
 class EditWriter {
