@@ -285,6 +285,21 @@ TEST(RangeUpdate, DeltasOfManyRecordsMerge) {
   expect_every_way_to_read(nights.current(), keys, random);
 }
 
+TEST(SegmentCursor, KeepsItsDeltasAfterASeekHasFailed) {
+  Nights nights(numbers(100));
+  nights.store_as_delta({{"5", 1}, {"6", 1}}, {}, true);
+  nights.store_as_delta({{"4", 1}, {"5", 1}}, {}, true);
+  const Segment segment = nights.current();
+  SegmentCursor cursor(segment);
+  const std::string sound = read_file(nights.path(0));
+  const File base = File::open_for_writing(nights.path(0));
+  base.write_at(0, std::string(sound.size(), 'x'));
+  EXPECT_THROW(cursor.seek_ordinal(1), Error);
+  base.write_at(0, sound);
+  ASSERT_TRUE(cursor.seek_ordinal(0));
+  EXPECT_EQ(cursor.entry().key, "4");
+}
+
 TEST(RangeUpdate, ARemovedPrefixTakesAFewBytesAndIsNotReadAgain) {
   KeyCounts keys = numbers(20'000);
   Nights nights(keys);

@@ -112,7 +112,7 @@ bool SegmentCursor::seek_ordinal(uint64_t ordinal) {
   end_ = entry_.count = 0;
   if (ordinal >= segment_->keys()) return false;
   std::optional<KeyBound> to = std::exchange(to_, std::nullopt);
-  if (deltas_.has_deltas()) {
+  if (segment_->parent() != nullptr) {
     deltas_ = {};  // or there would be two of each layer's cursor
     *this = SegmentCursor(*segment_, {segment_->key_near(ordinal)});
     while (next() && ordinal_ + entry_.count <= ordinal) continue;

@@ -214,7 +214,7 @@ TEST(IndexedFile, AScanThatTriesAgainSkipsNothing) {
   const KeyCounts counts = numbers(300);
   Stored stored = write(counts, {.tiny = true});
   const KeyFile file = open(stored);
-  IndexedCursor cursor(file.index(), file.key_model());
+  KeyFileCursor cursor(file);
   for (const Entry& entry : entries_of(counts)) {
     const std::string sound = std::exchange(stored.bytes, {});
     const bool has_failed = is_refused([&] { cursor.next(); });

@@ -1,9 +1,8 @@
 // The keys of a file of version 5. Blocks (block_builder.cpp) and pages have no slots: the index finds them.
 //
 //   page       checksum:8 | an entry (index_page.cpp) for each block since the page before
-//   top level  model's id:8 | bytes of text:8 | blocks:8 | digest of the blocks:8 | bytes of the longest
-//   key:8 |
-//              an entry for each page
+//   top level  model's id:8 | bytes of text:8 | blocks:8 | digest of the blocks:8 |
+//              bytes of the longest key:8 | an entry for each page
 //
 // A block's first key is coded against its separator, and a page's first entry against the page's entry in
 // the top level, so a prefix that many blocks share is stored once at each level. The first separator is

@@ -87,10 +87,7 @@ KeyFileCursor::KeyFileCursor(const KeyFile& file, std::string_view from, std::op
   if (file.is_indexed()) indexed_ = std::make_unique<IndexedCursor>(file.index(), file.key_model());
 }
 
-bool KeyFileCursor::start() {
-  const std::optional<std::string> from = std::exchange(from_, std::nullopt);
-  return from && seek_key(*from);
-}
+bool KeyFileCursor::start() { return from_ && seek_key(*from_); }
 
 bool KeyFileCursor::step_indexed() { return indexed_->next(); }
 
