@@ -92,3 +92,21 @@ A holder's ranges do not overlap. Taken in order they are one sorted sequence, a
 all their keys and edits, with a metadata record for each range. That record needs the four sums of the edits at the range's start, and its first record of parts.
 An edit is ended at each range's border, and a reader subtracts those sums. Such files merge range by range.
 The key file needs nothing more for this: it already holds any number of metadata records, and seeks by ordinal. The store does, since it must keep the file while any of its ranges lives.
+
+## Review and fuzzing
+
+`scripts/fuzz` runs libFuzzer with ASan and UBSan. Checksums do not stop it, and it changes the CPU level between writing and reading. These runs had up to 5 minutes
+each, and started from real CDX lines and URLs and from generated CDXJ.
+
+| Target | Inputs | Found |
+|---|---|---|
+| A damaged model | 110,000 | |
+| A damaged block | 1,250,000 | |
+| A damaged file | 317,000 | An index that disagreed with its blocks or footer failed an assertion |
+| Damaged edits | 143,000 | So did a reverse scan. Sums that wrapped made a reader loop for ever |
+| Round trips of mutated lines, with keys of up to 1 MiB | 45,000 | |
+
+Reading found worse. A cursor that was used again after a failed read had already moved on: in a test it gave 114 of 300 keys, with no further error. A segment's cursor
+lost its deltas that way. And an unchanged delta of 0.6.0 passed for a new one, so a merge would have given it a wrong `parent_digest`. All of these are fixed.
+
+ASan cannot see an overrun that stays within a buffer's padding or spare room. Readers' pages were only read through, not fuzzed.
