@@ -143,6 +143,11 @@ foreach(program ${programs})
 endforeach()
 target_include_directories(local_sort_bench SYSTEM PRIVATE bench/no_openmp)
 
+# scripts/fuzz builds these for itself. Here they are kept compiling, and get their flags for the linters.
+file(GLOB fuzz_sources CONFIGURE_DEPENDS tests/fuzz/*.cpp)
+add_library(fuzz_targets OBJECT ${fuzz_sources})
+use_core(fuzz_targets)
+
 # The fault harness preloads this into each node, and so into its etcd, which has no sanitizer.
 add_library(disk_shim SHARED tests/faults/disk_shim.cpp)
 target_compile_options(disk_shim PRIVATE -fno-sanitize=all)
