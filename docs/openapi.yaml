@@ -78,8 +78,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [tables, datasets]
+                required: [tables, datasets, oldest_check_age_seconds]
                 properties:
+                  oldest_check_age_seconds: {type: integer, description: The longest that a file on a working node has gone unchecked}
                   tables:
                     type: array
                     items:
@@ -570,6 +571,7 @@ components:
         disk_failed: {type: boolean, description: None of its files counts as a copy}
         files: {type: integer}
         stored_bytes: {type: integer}
+        oldest_check_age_seconds: {type: integer, description: The longest that one of its files has gone unchecked}
         tasks: {type: integer}
         waiting_on: {type: [string, "null"], description: The node that holds up a range here}
         connections: {type: integer}

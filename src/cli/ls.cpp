@@ -1,3 +1,4 @@
+#include "base/duration.h"
 #include "base/size.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -60,7 +61,11 @@ std::string format_parts(const Json& table) {
 void list(ClusterClient& client, const LsOptions& options) {
   if (!options.table) {
     const Json json = tables_json(list_tables(client));
-    return write_to_output(options.json ? to_text(json) : format_tables(json));
+    write_to_output(options.json ? to_text(json) : format_tables(json));
+    if (options.json || (json["tables"].empty() && json["datasets"].empty())) return;
+    // Scripts take each line of the output for a table.
+    const int64_t age_ms = 1000 * json["oldest_check_age_seconds"].get<int64_t>();
+    return fmt::print(stderr, "The oldest check of a stored file was {} ago.\n", format_duration(age_ms));
   }
   OpenTable table(client, *options.table);
   const Json json = parts_json(table);

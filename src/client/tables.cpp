@@ -200,7 +200,9 @@ Json table_json(const pb::TableSummary& summary) {
 }
 
 Json tables_json(const pb::TableList& list) {
-  Json json = {{"tables", Json::array()}, {"datasets", Json::array()}};
+  Json json = {{"tables", Json::array()},
+               {"datasets", Json::array()},
+               {"oldest_check_age_seconds", list.oldest_check_age_s()}};
   for (const pb::TableSummary& table : list.tables()) {
     Json& others = json["tables"].emplace_back(table_json(table))["other_versions"] = Json::array();
     for (const pb::TableSummary& other : table.other_versions()) {

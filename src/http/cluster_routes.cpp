@@ -28,6 +28,7 @@ Json node_json(const ClusterClient& client, const std::vector<NodeConfig>& confi
           {"disk_failed", node.up() && last.disk_failed()},
           {"files", node.files()},
           {"stored_bytes", node.stored_bytes()},
+          {"oldest_check_age_seconds", node.oldest_check_age_s()},
           {"tasks", last.tasks()},
           {"waiting_on", waits ? Json(client.node_name(last.waiting_on())) : Json()},
           {"connections", last.connections()},

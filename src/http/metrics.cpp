@@ -21,6 +21,8 @@ constexpr auto kNodeMetrics = std::to_array<Metric>({
     {"node_disk_failed", "disk_failed",
      "Whether the node's disk has failed, so that none of its files counts."},
     {"node_stored_bytes", "stored_bytes", "The size of the node's data files."},
+    {"node_oldest_check_age_seconds", "oldest_check_age_seconds",
+     "The longest that a file of the node has gone unchecked."},
     {"node_tasks", "tasks", "Tasks that the node is working on."},
     {"node_connections", "connections", "Open connections of the node."},
     {"node_memory_bytes", "memory_bytes", "The node's resident memory."},

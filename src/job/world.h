@@ -38,6 +38,7 @@ struct NodeView {
   int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
   bool overdue = false;         // it has missed some heartbeats
   bool erratic = false;         // it has done so lately, and was heard again
+  uint32_t oldest_check_age_s = 0;
   pb::Bottleneck bottleneck = pb::BOTTLENECK_NONE;
 
   // Whether a file here counts as a copy, and new work may go here.

@@ -118,6 +118,8 @@ void Membership::send_heartbeat() {
   pb::Request request;
   *request.mutable_heartbeat() = take_heartbeat();
   request.mutable_heartbeat()->set_uptime_ms(static_cast<uint64_t>(steady_ms() - started_ms_));
+  request.mutable_heartbeat()->set_oldest_check_age_s(
+      static_cast<uint32_t>(node_.store.oldest_check_age_ms() / 1000));
   if (leader == node_.self.node) request.mutable_heartbeat()->set_own_sent_ms(steady_ms());
   node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl},
                      [this, leader, sent_ms = steady_ms()](const Reply& reply) {

@@ -46,6 +46,7 @@ void CopyChecks::start(std::vector<NodeCommand>& commands, Counter counter) {
     queue.is_busy = true;
     NodeCommand& command =
         commands.emplace_back(NodeCommand{.node = node, .counter = counter, .settled = settle});
+    command.request.mutable_check_files()->set_by_age(by_age_);
     for (const FileKey& file : files) *command.request.mutable_check_files()->add_names() = to_name(file);
   }
   std::erase_if(queues_, [&](const auto& entry) {

@@ -13,7 +13,8 @@ namespace prefixsort {
 // set aside by its node. What has passed counts until that node next comes up.
 class CopyChecks {
  public:
-  explicit CopyChecks(const World& world) : world_(world) {}
+  // With `by_age`, a node reads only the copies that are overdue, have changed, or have no check on record.
+  explicit CopyChecks(const World& world, bool by_age = false) : world_(world), by_age_(by_age) {}
 
   // Whether the copy has passed. If not, its check is due.
   bool require(NodeId node, const pb::FileName& name);
@@ -38,6 +39,7 @@ class CopyChecks {
   };
 
   const World& world_;
+  bool by_age_;
   std::map<Copy, uint64_t> passed_;  // with the world's version when the reading began
   std::set<Copy> due_;               // waiting or running
   std::map<NodeId, Queue> queues_;

@@ -139,7 +139,7 @@ class Scheduler {
   NodeId full_origin_ = kNoNode;
   NodeId unable_holder_ = kNoNode;  // or for a copy, since this one's disk has failed it
   int64_t began_ms_ = job_.now_ms();
-  CopyChecks checks_{job_.world};
+  CopyChecks checks_{job_.world, job_.record.spec().merge()};
   std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started

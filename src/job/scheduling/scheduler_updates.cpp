@@ -44,8 +44,9 @@ bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
          machines_keeping(job_.world, base_holders(number)) == 2;
 }
 
-// An update reads little or nothing of the copies that the new version rests on, and its input may be deleted
-// after the commit. So their holders read them meanwhile. One that fails is set aside, and is then replaced.
+// An update reads little or nothing of the copies that the new version rests on, so their holders check them
+// meanwhile. A submit has all of them read, since its input may be deleted after the commit. A merge never
+// had those keys, and takes the scrubber's word. A copy that fails is set aside, and is then replaced.
 void Scheduler::check_base(uint32_t number) {
   const Range& range = ranges_[number];
   unchecked_.erase(number);

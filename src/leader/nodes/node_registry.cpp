@@ -55,6 +55,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
   }
   set_incarnation(peer);
   world_.nodes[peer.node].born_ms = at_ms - static_cast<int64_t>(heartbeat.uptime_ms());
+  world_.nodes[peer.node].oldest_check_age_s = heartbeat.oldest_check_age_s();
   liveness_.hear_heartbeat(peer.node, at_ms);
   if (heartbeat.has_own_sent_ms()) liveness_.note_backlog(at_ms - heartbeat.own_sent_ms());
   take_report(peer.node, heartbeat);
@@ -306,6 +307,7 @@ pb::StatusReply NodeRegistry::status() {
     entry.set_up(world_.up(node));
     entry.set_pid(members_[node].heartbeat.pid());
     entry.set_files(inventories_.index().files(node).size());
+    entry.set_oldest_check_age_s(world_.nodes[node].oldest_check_age_s);
     entry.set_stored_bytes(inventories_.index().bytes_on(node));
     *entry.mutable_last() = members_[node].heartbeat;
   }

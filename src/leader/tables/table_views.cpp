@@ -95,6 +95,10 @@ pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint
 
 pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
   pb::TableList list;
+  for (const NodeView& node : context.world.nodes) {
+    if (node.keeps())
+      list.set_oldest_check_age_s(std::max(list.oldest_check_age_s(), node.oldest_check_age_s));
+  }
   for (const auto& [name, table] : context.records.tables()) {
     const pb::Table::Version current = current_version(table);
     pb::TableSummary& summary = *list.add_tables() =

@@ -316,8 +316,10 @@ void Store::rename_to_match(Stored& stored) {
   const std::lock_guard lock(opening_);
   // A file that was replaced just before a crash may have that name, and the leader may yet delete it.
   if (fs::exists(to, error) || error) return;
+  const InodeStatus before = InodeStatus::of(paths_of(stored));
   fs::rename(path_of(stored), to, error);
   if (error) return;
+  checks_.note_rename(stored.key(), before, InodeStatus::of({&to, 1}));
   const std::lock_guard listing(mutex_);
   stored.file = file;
 }

@@ -150,7 +150,7 @@ void check_files(NodeContext& node, const pb::CheckFiles& request) {
   std::optional<Error> first_error;
   for (const pb::FileName& name : request.names()) {
     try {
-      node.store.check(name);
+      node.store.check(name, request.by_age());
     } catch (const Error& error) {
       first_error = first_error.value_or(error);
     }
