@@ -16,25 +16,20 @@ void expect_refusal(IndexedWriter& writer) {
   }
 }
 
-// The planted bug: tails are packed by tables that differ in one word from those that unpack them. The block
-// is well formed, and passes its checksum.
+// The planted bug: a tail is packed with one wrong letter. The block is well formed, and passes its checksum.
 TEST(IndexedWriter, RefusesABlockThatAFaultyPackerHasChanged) {
   const KeyCounts keys = generated_keys("cdx", 1 << 20);
-  KeyCounts others;
-  for (const auto& [key, count] : keys)
-    if (const size_t at = key.find("text/html"); at != std::string::npos)
-      others[std::string(key).replace(at, 9, "text/htmm")] = count;
-  KeyCounts given;
-  for (const auto& [key, count] : others)
-    given[std::string(key).replace(key.find("text/htmm"), 9, "text/html")] = count;
-  const auto model = model_of(given);
-  const auto other = model_of(others);
-  ASSERT_TRUE(model->codes().tails && other->codes().tails);
+  const auto model = model_of(keys);
+  const std::string& key = keys.rbegin()->first;
+  ByteBuffer changed;
+  copy_text(key, changed.extend(key.size()));
+  changed.back() ^= 1;
+  const Padded line(changed.view());
+  ByteBuffer tail;
+  model->codes().tails.value().pack(line, TailCode::split(line).value(), tail);
 
   IndexedWriter writer(model, Codec::kLight, false);
-  writer.add({given.begin()->first});
-  ByteReader stored(std::string_view(other->stored()).substr(1));
-  const_cast<KeyModel::Codes&>(model->codes()).tails.emplace(stored.sized());
+  writer.add<std::string_view>({key}, Padded(tail.view()));
   expect_refusal(writer);
 }
 
@@ -43,6 +38,14 @@ TEST(IndexedWriter, RefusesAKeyWhoseLcpIsTooLong) {
   writer.add({"apple"});
   writer.add({"avocado", 2});
   expect_refusal(writer);
+}
+
+TEST(IndexedWriter, KeysThatShareAHugePrefixShareABlock) {
+  const std::string stem(kMaxKeyBytes - 1, 'a');
+  IndexedWriter writer(KeyModel::none(), Codec::kLight, false);
+  writer.add<std::string_view>({stem + "1"});
+  EXPECT_FALSE(writer.ends_block_before({stem + "2", kMaxKeyBytes - 1})) << "the index would repeat it";
+  EXPECT_TRUE(writer.ends_block_before({"b"}));
 }
 
 }  // namespace
