@@ -24,6 +24,9 @@
 namespace prefixsort {
 namespace {
 
+// Only a long key makes a block this heavy.
+constexpr size_t kSwollenWeight = 256 << 10;
+
 // A general codec sets up and stores tables for each block, so it needs larger ones. But a small file is
 // often a delta, which every look-up reads.
 size_t general_weight(size_t finished_weight) {
@@ -93,6 +96,11 @@ void BlockBuilder::finish(std::string& out, uint64_t seed) {
   out += bytes_of(static_cast<uint32_t>(checksum(body_, seed)));
   append_varint(out, body_.size());
   out += body_;
+  // A node has many builders at once, so none keeps the room that a long key took.
+  if (weight_ > kSwollenWeight) {
+    for (ByteBuffer* buffer : {&columns_.text, &key_, &packed_tail_}) *buffer = ByteBuffer();
+    for (std::string* buffer : {&spare_, &body_}) std::string().swap(*buffer);
+  }
   start_block();
 }
 
@@ -101,6 +109,7 @@ void BlockBuilder::finish(std::string& out, uint64_t seed) {
 // rested.
 void BlockBuilder::pack_columns() {
   constexpr size_t kMostBlocksBetweenTries = 8;
+  if (weight_ > kSwollenWeight) return pack_generally(body_);  // a contest would take two more copies
   if (general_blocks_left_ > 0) {
     --general_blocks_left_;
     return pack_generally(body_);

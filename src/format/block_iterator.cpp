@@ -71,6 +71,7 @@ void BlockIterator::unpack_columns(ByteReader body) {
   codes.numbers.take(body, std::span(reinterpret_cast<uint8_t*>(numbers_.data()), number_bytes));
   const uint64_t text_bytes = body.varint();
   require(text_bytes <= kMostBlockBytes);
+  text_.reserve(text_bytes + kPaddingBytes);
   text_.resize(text_bytes);
   require(text::unpack_text(codes.word_model(), body.rest(), text_));
 }

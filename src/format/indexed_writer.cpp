@@ -16,6 +16,15 @@
 #include "strings/lcp.h"
 
 namespace prefixsort {
+namespace {
+
+// A separator may be as long as a key, and an assignment would keep the old one's memory.
+template <typename Value>
+void replace(Value& old, Value value) {
+  std::swap(old, value);
+}
+
+}  // namespace
 
 void IndexedWriter::end_block(uint64_t offset, std::string& out) {
   invariant(block_.keys >= builder_.entries(), "a key occurs at least once");
@@ -27,11 +36,10 @@ void IndexedWriter::end_block(uint64_t offset, std::string& out) {
   head_.digest = BlockIndex::digest_with(std::string_view(out).substr(start), head_.digest);
   ++head_.blocks;
   if (coded_page_.empty()) start_page();
-  append_index_entry(last_block_, block_, coded_page_);
-  last_block_ = block_;
-  block_.ordinal += std::exchange(block_.keys, 0);
-  block_.position += std::exchange(block_.text_bytes, 0);
-  if (coded_page_.size() >= (tiny_ ? 40 : 4000)) end_page(offset + block_.bytes, out);
+  append_index_entry(coded_page_.empty() ? page_ : last_block_, block_, coded_page_);
+  IndexEntry next{.ordinal = block_.ordinal + block_.keys, .position = block_.position + block_.text_bytes};
+  replace(last_block_, std::exchange(block_, std::move(next)));
+  if (coded_page_.size() >= (tiny_ ? 40 : 4000)) end_page(offset + last_block_.bytes, out);
 }
 
 void IndexedWriter::prove(std::string_view block) {
@@ -51,10 +59,10 @@ void IndexedWriter::start_page() {
   constexpr size_t kLeastBytes = 32;
   const size_t room = tiny_ ? 0 : kMaxKeyBytes + (block_.offset / 4096);
   const size_t new_bytes = kLeastBytes + room - std::min(room, coded_top_.size());
-  page_ = block_.start();
-  page_.separator =
-      block_.separator.substr(0, common_prefix(last_page_.separator, block_.separator) + new_bytes);
-  last_block_ = page_.start();
+  const size_t lcp = common_prefix(last_page_.separator, block_.separator);
+  page_ = {.separator = block_.separator.substr(0, lcp + new_bytes),
+           .ordinal = block_.ordinal,
+           .position = block_.position};
 }
 
 void IndexedWriter::end_page(uint64_t offset, std::string& out) {
@@ -64,8 +72,9 @@ void IndexedWriter::end_page(uint64_t offset, std::string& out) {
   page_.keys = block_.ordinal - page_.ordinal;
   page_.text_bytes = block_.position - page_.position;
   append_index_entry(last_page_, page_, coded_top_);
-  last_page_ = page_;
-  coded_page_.clear();
+  replace(last_page_, std::exchange(page_, {}));
+  replace(last_block_, {});
+  replace(coded_page_, {});
 }
 
 std::string IndexedWriter::finish(uint64_t offset, std::string& out) {

@@ -44,6 +44,7 @@ struct KeyFileWriter::State {
     medium->append(std::string_view(pending).substr(0, bytes));
     written_bytes += bytes;
     pending.erase(0, bytes);
+    if (indexed && bytes > kWriteBytes) pending.shrink_to_fit();  // a long key has swollen it
     if (options.start_sync && written_bytes >= syncing_bytes + kStartSyncBytes) {
       medium->start_sync();
       syncing_bytes = written_bytes;
