@@ -38,7 +38,7 @@ def run_job(product: Product, verb: str, folder: Path, *options: str) -> list[fl
 
 
 def print_medians(what: str, runs: list[list[float]], keys: int = 0) -> None:
-    seconds, cpu, read = map(statistics.median, zip(*runs, strict=True))
+    seconds, cpu, read = (statistics.median(each[at] for each in runs) for at in range(3))
     each = f", {cpu * 1e6 / keys:.0f} us a key" if keys else ""
     print(f"  {what}: {seconds:.2f} s, {read:.1f} MB read, {cpu:.2f} s of CPU{each}", flush=True)
 

@@ -16,7 +16,8 @@ constexpr uint64_t kIdleBytesPerHour = uint64_t{3600} * (4 << 20);
 
 // Aims at nine tenths of the period, since the disk may slow down.
 double share_to_finish(double work_ms, int64_t age_ms, int64_t period_ms) {
-  return work_ms / std::max(work_ms, static_cast<double>((hastened(period_ms) / 10 * 9) - age_ms));
+  const int64_t left_ms = (hastened(period_ms) / 10 * 9) - age_ms;
+  return work_ms / std::max(work_ms, static_cast<double>(left_ms));
 }
 
 }  // namespace
