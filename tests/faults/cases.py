@@ -9,6 +9,7 @@ from . import (
     later,
     listed,
     missing,
+    modelled,
     moving,
     one_machine,
     queued,
@@ -39,4 +40,6 @@ CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained
 CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
 SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES | unsynced.CASES
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
+SCENARIOS |= modelled.CASES
+CLUSTERS |= modelled.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

@@ -78,11 +78,12 @@ class Disk:
                 durable = written[: dice.randint(len(durable), len(written))]
             (folder / name).write_bytes(durable)
 
-    def flip_bit(self, path: Path, dice: Random) -> None:
+    def flip_bit(self, path: Path, dice: Random, offset: int | None = None) -> None:
         """Damages the file in memory and on the disk alike."""
         with path.open("r+b") as file:
             status = os.fstat(file.fileno())
-            offset, bit = dice.randrange(max(1, status.st_size)), 1 << dice.randrange(8)
+            offset = dice.randrange(max(1, status.st_size)) if offset is None else offset
+            bit = 1 << dice.randrange(8)
             flipped = bytes(byte ^ bit for byte in os.pread(file.fileno(), 1, offset))
             os.pwrite(file.fileno(), flipped, offset)
         if len(self._read_synced(status.st_ino)) > offset:

@@ -1,6 +1,8 @@
 """Seeded inputs. A recipe is [shape, seed, bytes], so the record need not hold the keys."""
 
+import base64
 import functools
+import hashlib
 from collections.abc import Callable
 from random import Random
 
@@ -58,6 +60,26 @@ def cdx(dice: Random, stems: list[bytes]) -> bytes:
     return line
 
 
+def capture(dice: Random, stems: list[bytes]) -> bytes:
+    """A CDXJ line. Many share their URL and time, in other recipes too, so only their tails order them.
+
+    Some are cut short, marred or padded, at the edges of head and tail as often as elsewhere.
+    """
+    is_tied = dice.random() < 0.3
+    surt = b"com,host%d)/p%d" % (dice.randrange(5), dice.randrange(300)) if is_tied else page(dice, stems)
+    host, path = surt.removeprefix(b"com,").split(b")")
+    head = b"%s 2024010112000%d " % (surt, dice.randrange(3))
+    number = dice.randrange(12 if is_tied else 10**9)
+    digest = base64.b32encode(hashlib.sha1(b"%d" % (number // 3)).digest())
+    line = head + b'{"url": "https://www.%s.com%s", "status": "200", "digest": "%s", ' % (host, path, digest)
+    line += b'"offset": "%d", "filename": "crawl/2024-%05d.warc.gz"}' % (number, number % 777)
+    if dice.random() < 0.9:
+        return line
+    at = dice.choice((len(head) + dice.randrange(-2, 2), len(line), dice.randrange(len(line))))
+    odd = dice.choice((b"", b"", b" ", b"\0", b"\t", b"\xff", b"0", b'"', b"9" * 25, dice.choice(stems)))
+    return line[:at] + odd + dice.choice((b"", line[at:], line[at + 1 :]))
+
+
 def repeat(dice: Random, stems: list[bytes]) -> bytes:
     """Each key is on one origin, a few or all, and some fill several parts."""
     number = int(dice.paretovariate(0.2)) % 20_000
@@ -110,7 +132,7 @@ Shape = Callable[[Random, list[bytes]], bytes]
 SHAPES: dict[str, Shape] = {
     f.__name__: f
     for f in (url, tail, bulky, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered)
-} | {"paired": paired}
+} | {"paired": paired, "capture": capture}
 USUAL_SHAPES = ("hot", "tail", "twin", "url")
 
 

@@ -41,11 +41,11 @@ def segments(node: Node) -> set[tuple[str, str]]:
     return {(path.parent.name, path.name) for path in node.disk.files() if path.name.startswith("segment")}
 
 
-def struck_in_mid_move(fault: Fault, at_leader: bool) -> Scenario:
+def struck_in_mid_move(fault: Fault, at_leader: bool, shape: str = "page") -> Scenario:
     """Once a node has given a copy up, the power fails, and the holder that kept its own is destroyed."""
 
     def play(bed: Testbed, client: Client) -> None:
-        chain = Chain(client, "local", "--keep", len(VERSIONS), shape="page", size=32 << 20)
+        chain = Chain(client, "local", "--keep", len(VERSIONS), shape=shape, size=32 << 20)
         chain.start("appended")
         chain.start("rewritten")
         client.job("wait", chain.job, "--mirrored")

@@ -1,8 +1,9 @@
-"""Which of the product's paths a run has reached, by its nodes' logs."""
+"""Which of the product's paths a run has reached, by its nodes' logs and files."""
 
 import re
 from collections import Counter
 
+from .stored_model import form_of
 from .testbed import Testbed
 
 LOSS = r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"'
@@ -19,4 +20,6 @@ SIGNS = {
 
 def count_paths(bed: Testbed) -> Counter[str]:
     logs = "".join(map(bed.log, bed.nodes))
-    return Counter({path: len(re.findall(sign, logs)) for path, sign in SIGNS.items()})
+    files = [path for node in bed.nodes for path in node.disk.files() if path.name.startswith("segment")]
+    forms = Counter(f"segments left with {form_of(path.read_bytes())}" for path in files)
+    return forms + Counter({path: len(re.findall(sign, logs)) for path, sign in SIGNS.items()})
