@@ -2,6 +2,8 @@
 
 #include "exchange/planning/training.h"
 #include "exchange/test_exchange.h"
+#include "format/key_model_codes.h"
+#include "format/test_models.h"
 
 namespace prefixsort {
 namespace {
@@ -105,16 +107,24 @@ TEST(Honesty, TheOrderIsFinalBeforeAnyByteCountsAsReplication) {
   }
 }
 
-// Replaces every byte of every text in a packet. Returns how many there were.
-size_t scramble(std::string& packet, std::mt19937_64& random) {
+// Replaces every byte of every text in a packet, and drops its packed tails. Returns the texts' size.
+size_t scramble(std::string& packet, std::mt19937_64& random, const TextModel* words = nullptr) {
   if (packet.empty()) return 0;
   ByteReader fields(packet);
-  fields.varint();
+  const uint64_t header = fields.varint();
+  if (header % 2 == 1) {
+    fields.varint();
+    fields.sized();
+    std::string without_tails;
+    append_varint(without_tails, header - 1);
+    packet = without_tails.append(fields.rest());
+    return scramble(packet, random, words);
+  }
   fields.sized();
   fields.sized();
   if (fields.done()) return 0;
   std::string texts;
-  unpack(fields.rest(), 4 << 20, texts);
+  unpack(fields.rest(), 4 << 20, texts, words);
   for (char& byte : texts) byte = byte == '\n' ? byte : random_text(random, 1)[0];
   packet.resize(packet.size() - fields.rest().size());
   pack(texts, Codec::kNone, packet);
@@ -135,6 +145,36 @@ TEST(Honesty, ScrambledTailsNeverChangeTheOrder) {
     ASSERT_EQ(read_order(*exchange.pull(channel).segment), naive_order(origins, {}));
   }
   EXPECT_GT(scrambled_bytes, 50'000U);
+}
+
+// Many lines have the URL and time of another, so that only their tails tell them apart.
+TEST(Honesty, TheOrderNeedsNoPackedTailThatCountsAsReplication) {
+  const auto model = model_of(generated_keys("cdx", 1 << 20));
+  const KeyCounts lines = generated_keys("cdx", 40 << 10);
+  size_t dropped_columns = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    Origins origins(2 + (seed % 5));
+    for (const auto& [line, count] : lines) {
+      ++origins[random() % origins.size()][line];
+      while (random() % 2 == 0) {
+        const size_t at = random() % (line.size() + 1);
+        ++origins[random() % origins.size()][std::string(line).insert(at, random() % 2, '5')];
+      }
+    }
+    TestExchange exchange(origins, seed);
+    exchange.options.packing = {.codec = Codec::kNone, .model = model, .long_heads = seed % 2 == 0};
+    exchange.options.packet_bytes = 256 << 10;  // so that none goes in pieces
+    TestChannel channel = exchange.channel();
+    channel.change_reply = [&](const TestChannel::Call& call, pb::SliceReply& reply) {
+      if (call.counter != Counter::kReplication || reply.packet().empty()) return;
+      dropped_columns += reply.packet()[0] & 1;
+      scramble(*reply.mutable_packet(), random, &model->codes().words.value());
+    };
+    ASSERT_EQ(read_order(*exchange.pull(channel).segment), naive_order(origins, {}));
+  }
+  EXPECT_GT(dropped_columns, 100U);
 }
 
 TEST(SegmentWriter, KeepsItsTurnFromItsFirstLongKeyOn) {
