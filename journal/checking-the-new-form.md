@@ -19,7 +19,7 @@ until their tails, and are cut or marred where head meets tail. All nodes below 
 | `test_honesty.py`, `test_upgrade.py`, `test_stored_form.py` | 68 of 69 | | |
 
 The 60 seeds left 3,646 segments with packed tails, 2,854 with a word model, and 7,093 with none, which includes deltas.
-The chains had removals, `-u`, kills, pauses and emptied disks. Another 79 of their HTTP reads had their connection refused or reset, as a killed node's would be.
+The chains had removals, `-u`, kills, pauses and emptied disks. Another 83 of their HTTP reads had their connection refused or reset, as a killed node's would be.
 
 | Promise | Checked by |
 |---|---|
