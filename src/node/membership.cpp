@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/usage.h"
 #include "catalog/config/config_bundle.h"
+#include "net/spare_lane.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
@@ -119,7 +120,8 @@ void Membership::send_heartbeat() {
   *request.mutable_heartbeat() = take_heartbeat();
   request.mutable_heartbeat()->set_uptime_ms(static_cast<uint64_t>(steady_ms() - started_ms_));
   if (leader == node_.self.node) request.mutable_heartbeat()->set_own_sent_ms(steady_ms());
-  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl},
+  // After a cut, TCP's backoff would keep this node silent for up to as long again.
+  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), kSpareLane},
                      [this, leader, sent_ms = steady_ms()](const Reply& reply) {
                        if (leader != leader_) return;
                        answered_ms_ = reply.error ? 0 : sent_ms;
