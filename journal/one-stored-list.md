@@ -81,3 +81,17 @@ These held, before those fixes:
 The cases that now accept a clear failure have views that nothing settles, or, in `new-file-fails-waiting-local-job`, a file that grows before the input is fixed. `two-stale-machines-confirm-each-other` no longer
 waits for the failure, but `two-stale-witnesses-fail-shared-job` does. The other changed tests move a trigger to where the input is now fixed, or follow the new counter or message.
 At its old count of walks, the trigger of `file-moved-in-second-look-is-lost` no longer fires.
+
+## A second try
+
+Another model found two more wrong commits, each with two stale machines of three.
+
+| Case | Cause | Now |
+|---|---|---|
+| `stale-majority-commits-deleted-folder` doubled a key | A deletion counted only in a folder that still had a common file | An emptied folder counts unless it is a mount point, and a deleted one is judged by the folder around it |
+| `objection-ends-with-its-machine` lost one | Each round forgot the objections, so a machine that then failed was passed over | An objection stands until that machine's next check. A new leader does not know of it |
+
+Two gaps stay as limits. A file that no walk shows looks like an arrival. A fresh machine that never answers looks like a stale one, and waiting for it would let one broken mount stop all jobs.
+
+With `--local` and 100,000 files that all four nodes see, a job took 8.0 and 8.2 s (0.7.0: 7.0 and 7.3). The one node that reads used 8 s of CPU, and those that only list about 1 s each.
+The kernel had 77% of the samples, and no function of ours had 1%, so nothing was changed.

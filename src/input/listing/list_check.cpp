@@ -109,11 +109,17 @@ class Checker {
     const Folder folder = std::move(open_.back());
     open_.pop_back();
     if (folder.unlisted.empty() && folder.absent.empty()) return;
-    const std::optional<ListedFile> own = folder.has_common_file ? look_up(folder.listed.path) : std::nullopt;
+    const std::optional<ListedFile> own = look_up(folder.listed.path);
     // Of two copies of a folder, the unfinished one has the later times.
     const bool is_same = own && folder.has_same_file && own->inode == folder.listed.inode;
     note(is_same && is_older(*own, folder.listed) ? kIsBehind : kObjects, folder.unlisted);
-    note(own && is_older(folder.listed, *own) ? kObjects : kIsBehind, folder.absent);
+    if (folder.absent.empty()) return;
+    // A folder that is no mount point may have been emptied, or deleted from the one around it.
+    Folder& outer = open_.back();
+    const bool is_part = !outer.listed.path.empty() && outer.listed.device == folder.listed.device;
+    if (is_part && !own) outer.absent = folder.absent;
+    const bool is_deleted = own && (folder.has_common_file || is_part) && is_older(folder.listed, *own);
+    note(is_deleted ? kObjects : kIsBehind, folder.absent);
   }
 
   const bool has_path_list_;

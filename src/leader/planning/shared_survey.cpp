@@ -60,10 +60,7 @@ void SharedSurvey::start_round() {
     if (can_ask(witness) && (lister_ == nullptr || rank(witness) < rank(*lister_))) lister_ = &witness;
   }
   if (lister_ == nullptr) return;
-  for (Witness& witness : witnesses_ | std::views::values) {
-    // An objection stands until its machine takes it back.
-    if (can_ask(witness) || witness.verdict != pb::ListedInput::OBJECTS) witness.verdict.reset();
-  }
+  for (Witness& witness : witnesses_ | std::views::values) witness.verdict.reset();
   ++round_;
   ++lister_->lists;
   ask(*lister_, request_);
@@ -107,6 +104,7 @@ void SharedSurvey::take(Witness& witness, const pb::ListInput& asked, unsigned r
   if (asked.has_check()) {
     if (round == round_) witness.verdict = listed.verdict();
     witness.differs_on = listed.differs_on();
+    witness.has_objected = listed.verdict() == pb::ListedInput::OBJECTS;
     return;
   }
   views_ += witness.fingerprint ? 0 : 1;
@@ -134,7 +132,9 @@ std::optional<pb::ListedInput> SharedSurvey::judge() {
   size_t others = 0;
   const Witness* differing = nullptr;
   const Witness* unheard = nullptr;
-  for (const Witness& one : witnesses_ | std::views::values) {
+  for (Witness& one : witnesses_ | std::views::values) {
+    // An objection stands until its machine takes it back.
+    if (!one.verdict && one.has_objected) one.verdict = pb::ListedInput::OBJECTS;
     if (one.verdict == pb::ListedInput::AGREES) {
       agreed.push_back(one.node);
     } else if (one.verdict) {

@@ -28,8 +28,9 @@ class SharedSurvey {
     std::optional<uint64_t> fingerprint;              // of its own walk
     std::optional<pb::ListedInput::Verdict> verdict;  // on this round's list
     std::string differs_on;
-    std::string error;        // why it cannot make a list
-    bool has_failed = false;  // in this round
+    bool has_objected = false;  // in its latest check, so it cannot be passed over
+    std::string error;          // why it cannot make a list
+    bool has_failed = false;    // in this round
   };
 
   void choose_witnesses();
