@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/usage.h"
 #include "catalog/config/config_bundle.h"
+#include "net/spare_lane.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
@@ -121,7 +122,8 @@ void Membership::send_heartbeat() {
   request.mutable_heartbeat()->set_oldest_check_age_s(
       static_cast<uint32_t>(node_.store.oldest_check_age_ms() / 1000));
   if (leader == node_.self.node) request.mutable_heartbeat()->set_own_sent_ms(steady_ms());
-  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl},
+  // After a cut, TCP's backoff would keep this node silent for up to as long again.
+  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), kSpareLane},
                      [this, leader, sent_ms = steady_ms()](const Reply& reply) {
                        if (leader != leader_) return;
                        answered_ms_ = reply.error ? 0 : sent_ms;
