@@ -18,7 +18,7 @@
 namespace prefixsort {
 namespace {
 
-// A separator may be as long as a key, and an assignment would keep the old one's memory.
+// An assignment would keep the memory that a long key or separator took.
 template <typename Value>
 void replace(Value& old, Value value) {
   std::swap(old, value);
@@ -50,7 +50,7 @@ void IndexedWriter::prove(std::string_view block) {
     digest = digest_with(decoded_.entry(), digest);
   } while (decoded_.next());
   if (digest != std::exchange(given_, 0)) fail(Fault::kCorrupt, "a packed block does not give its keys back");
-  if (block_.text_bytes > kMostKeptBytes) decoded_ = BlockIterator(model_);  // a long key has swollen it
+  if (block_.text_bytes > kMostKeptBytes) replace(decoded_, BlockIterator(model_));
 }
 
 // The top level stays in memory, so it has room for one longest key and a little for each page. A separator
