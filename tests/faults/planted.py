@@ -39,7 +39,7 @@ BUGS = {
     "rollback-acts-twice": ("leader/tables/table_changes.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
-    "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"} else if (cut == key.size()) {": "} else {"}),
+    "tail-of-another-line": ("exchange/packets.cpp", {"tails_->get(tail_++,": "tails_->get(tail_,"}),
     "job-keeps-taken-down-keys": ("leader/jobs/job_queue.cpp", {"!takedowns.empty())": "false)"}),
     "lifted-keys-stay-out": ("leader/planning/base_files.cpp", {"return !std::": "return false && !std::"}),
     "any-request-is-the-same": ("leader/jobs/job_history.cpp", {"!why.empty())": "false)"}),
@@ -48,7 +48,7 @@ BUGS = {
 CASES = {
     "commit-without-asking": "owner_vanishes_just_before_commit",
     "degraded-read-counts-twice": "degraded_flapping_repeats",
-    "fold-mark-not-escaped": "degraded_cdx",
+    "tail-of-another-line": "degraded_cdx",
     "input-is-not-fixed": "input_one_gone",
     "job-keeps-taken-down-keys": "tended_calm",
     "lifted-keys-stay-out": "tended_calm",
