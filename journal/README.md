@@ -56,6 +56,30 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [racks](racks.md) | Partners stand opposite each other in a ring of racks, and one mover takes copies apart and evens them out |
 | [degraded-reads](degraded-reads.md) | Readers merge a lost range from the runs, and do not wait for its rebuild |
 
+## The stored form
+
+| Entry | Decision |
+|---|---|
+| [one-stored-form](one-stored-form.md) | Both copies are the same bytes, and what that costs before commit |
+| [small-blocks](small-blocks.md) | Blocks of 4 KB, their codes, and why a merge parses keys again |
+| [packed-tails](packed-tails.md) | A learned code for the fields of index lines |
+| [tails-on-the-wire](tails-on-the-wire.md) | Owners store the tails that origins packed |
+| [key-file-5](key-file-5.md) | The two-level index, deltas as edits, and a night by seeks |
+| [check-by-age](check-by-age.md) | The scrubber's pace, and why a merge may skip its base |
+| [checking-the-new-form](checking-the-new-form.md) | The promises under faults, on files with models and packed tails |
+
+## Rules in place of votes and guesses
+
+| Entry | Decision |
+|---|---|
+| [one-stored-list](one-stored-list.md) | A job's input is one list that is proved and stored |
+| [output-root-identity](output-root-identity.md) | Exports go by a recorded mark in the root |
+| [agreed-configuration](agreed-configuration.md) | Nodes run only what the keepers agreed on, and accept tokens under a lease |
+| [hiding-is-not-deleting](hiding-is-not-deleting.md) | A `merge` applies no takedown |
+| [cdx-columns-are-never-guessed](cdx-columns-are-never-guessed.md) | A field that spaces make ambiguous is unknown |
+| [cdx-filters-are-right-or-refused](cdx-filters-are-right-or-refused.md) | Python's and Java's expressions get their own answers, or a 400 |
+| [s3-checks](s3-checks.md) | One rule chooses an object's check |
+
 ## Input, sorting and reading
 
 | Entry | Decision |
@@ -110,6 +134,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [spark](spark.md) | How Spark was tuned to be a fair peer |
 | [building](building.md) | Which packages are installed, how the Debian package links, and the sanitizers |
 | [code-size](code-size.md) | The source's lines, constants and assertions, by release |
+| [quick-ci](quick-ci.md) | Compile common code once, start the longest tests first, and build beside waiting tests |
 
 ## Bugs
 

@@ -46,6 +46,24 @@ With two forms, a packer's bug spoiled one copy. Now it would spoil both, and ch
 
 Step 1 takes 1.7 of an owner's 4.8 s a GB of URLs. It shows that this program reads the block. That later ones do is up to the tests on stored files.
 
+## Whole jobs
+
+The rig: 16 nodes of one core, 4 GiB, seed 8101, on a machine that ran nothing else. Release 0.7.0 and commit 424aca2 ran in turns, and every table was read back.
+Medians (ranges) of three. That commit also has the stored list of input and the lease on secrets, so these are not the form's gains alone.
+
+| 0.7.0, then now | Commit, s | CPU s to commit | Until mirrored | In all / N | Disk / N |
+|---|---|---|---|---|---|
+| `urls`, 100 Mbit/s | 5.61 (5.55-5.90), **5.95** (5.89-6.71) | 73, 79 | 107, 92 | 0.293, 0.302 | 0.654, 0.515 |
+| `urls`, 1 Gbit/s | 3.53 (3.25-3.62), **4.53** (4.41-4.57) | 45, 60 | 68, 68 | 0.372, 0.370 | the same |
+| `captures`, 100 Mbit/s | 4.07 (4.04-4.17), 4.39 (4.17-5.07) | 51, 58 | 76, 66 | 0.175, 0.163 | 0.283, 0.173 |
+| `captures`, 1 Gbit/s | 3.65 (3.60-3.85), 3.75 (3.23-5.26) | 47, 48 | 65, 53 | 0.175, 0.163 | the same |
+
+Disk includes kept hashes. The mirror's CPU fell to about a third, but work moved to before the commit, which is the figure that counts. This step alone makes it worse.
+The origin's passes, which runs in wire form would remove, and the wait for the slowest sort are untouched.
+
+Before the word model was kept for heads, the two prototypes' codes were run on 200 MB dealt to 16 origins. On `urls` they sent 0.284 and 0.264 N, against its 0.233,
+and were no quicker. On real URLs the Huffman words sent 0.133 N, against 0.089.
+
 ## What losing the pagers costs
 
 These figures are from when the pagers were built, and were not measured again.

@@ -16,6 +16,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](../what-the-fi
 - [Three machines that lose one in a blackout, or four that lose two, wait for an operator](blackout-waits-for-operator.md)
 - [One node's broken mount fails every shared job](broken-mount-fails-shared-job.md)
 - [A broken S3 answer with status 200 is not retried](broken-s3-answer-is-not-retried.md)
+- [A busy etcd member deposed the leader](busy-etcd-deposes-leader.md)
 - [On busy machines, waits for a mirror without room did not end](busy-machines-wait-for-room.md)
 - [A cancelled job's download holds up the next job](cancelled-s3-read-holds-next-job.md)
 - [A CDXJ line that is not clean Unicode had no fields](cdxj-line-loses-its-fields.md)
@@ -192,6 +193,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](../what-the-fi
 - [A growing file fails a `--local` job that waits for a node](new-file-fails-waiting-local-job.md)
 - [A new leader gave up a paused client's upload after 7 s](new-leader-drops-paused-upload.md)
 - [No leader on a disk without hard links](no-hard-links-no-leader.md)
+- [A node stayed down long after a cut had healed](node-stays-down-after-healed-cut.md)
 - [A node that could not dial out held a `--local` night beyond its patience](node-that-cannot-dial-out-holds-night.md)
 - [A node with very many files stays down in silence](node-with-many-files-stays-down.md)
 - [A node that cannot dial out holds up a job with removals](node-without-dialling-holds-removals.md)
@@ -201,6 +203,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](../what-the-fi
 - [Old releases destroy newer tables](old-releases-destroy-newer-tables.md)
 - [An old request id became free again](old-request-id-is-free-again.md)
 - [A request id that release 0.4.0 had stored took other input](old-request-id-takes-other-input.md)
+- [A member was removed for an etcd that was too old to join](older-etcd-removes-member.md)
 - [One file under two paths, or on two nodes, is read twice](one-file-is-read-twice.md)
 - [One full disk failed a merge into a spread table](one-full-disk-fails-merge.md)
 - [One late refusal by one disk ended the waits for a mirror](one-late-refusal-fails-merge.md)
@@ -234,6 +237,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](../what-the-fi
 - [A new host at a dead one's address could never be a keeper](rebuilt-host-never-keeper.md)
 - [`cluster recover` cannot rescue a minority of the keepers](recover-cannot-rescue-a-minority.md)
 - [`recover` lost a commit beside a restored keeper](recover-hides-a-restored-keeper.md)
+- [A report that was reformatted stopped the next night](reformatted-report-is-refused.md)
 - [Cluster commands exited 0 when every node refused them](refused-commands-exit-0.md)
 - [A refused takedown filled the keepers' disks](refused-takedown-fills-disks.md)
 - [A refused upload hid a later commit from the metrics](refused-upload-hides-later-commit.md)
@@ -253,6 +257,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](../what-the-fi
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](report-counts-unsent-bytes.md)
 - [`--report` emptied a file that was no report](report-empties-input.md)
+- [`--report /dev/stdout` erased the log behind it](report-erases-log.md)
 - [A leader that died after the verdict left a report without counts](report-lacks-the-last-count.md)
 - [A report missed the last bytes of a lost race](report-misses-a-lost-race.md)
 - [A report misses the answers to checks of copies](report-misses-the-answers-to-checks.md)
