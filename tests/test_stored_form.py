@@ -1,4 +1,4 @@
-"""Both copies of a segment are the same small file, which is also what the mirror and bulk readers are sent."""
+"""Both copies of a segment are the same small file, which the mirror and bulk readers are sent too."""
 
 import json
 
@@ -25,7 +25,8 @@ def test_copies_are_alike_and_small_unless_cpu_is_to_be_spared(make_cluster):
     cluster = make_cluster(nodes=8)
     run("gen", "captures", "--size", "200M", "--shards", "8", "--dir", cluster.inputs)
     sizes = {}
-    for table, options in {"t": [], "fast": ["--optimize", "cpu"]}.items():
+    tables: dict[str, list[str]] = {"t": [], "fast": ["--optimize", "cpu"]}
+    for table, options in tables.items():
         job = mirror(cluster, "submit", table, "--shared", cluster.inputs / "keys*", *options)
         copies = segments(cluster, job)
         assert all(one == other for one, other in copies)
