@@ -78,3 +78,21 @@ Pages were used only while the link was the limit, so fast links lose nothing.
 
 Nodes of 64 MiB reached 66 MiB on keys of 1 MiB that differ in their last byte. A block ended after each long key, so its twin became a separator of 1 MiB. The file held that a second time,
 and each writer and cursor held several copies. Now the prefix that the next key shares does not count towards ending a block.
+Peaks fell from 66-69 MB to 56-58, in three runs each. The index cache was suspected, but was not the cause.
+
+Keys that share a long prefix and then go on for as long still make long separators, and took the case `full-leader-long-keys` to 65 MiB, where 0.7.0 had 55. A heap profile showed some twenty copies of a key in an owner's two writers,
+and ten in one check of a file. A writer now keeps one separator for each level, frees what a long key has swollen, and does not try the model on such a block. A check only measures separators.
+One trap: assigning an empty string, or an object that has one, keeps the old string's memory.
+
+## Single runs
+
+One job each, on 16 nodes with 1 GiB, on a busy machine, before tails were packed on the wire.
+
+| 0.7.0, then one form | `urls` | `cdx` | `captures` |
+|---|---|---|---|
+| Disk / N | 0.474, 0.329 | 0.358, 0.254 | 0.245, 0.147 |
+| Mirror / N | 0.142, 0.160 | 0.123, 0.126 | 0.072, 0.072 |
+| CPU s a GB to commit | 12.7, 15.4 | 11.5, 12.3 | 10.8, 11.0 |
+| CPU s a GB for the mirror | 5.8, 1.6 | 4.6, 0.7 | 4.4, 0.4 |
+| `cat`, s | 1.49, 0.98 | 0.85, 0.36 | 0.73, 0.40 |
+| `cat`, CPU s | 1.38, 2.10 | 1.24, 1.67 | 0.89, 1.07 |

@@ -76,18 +76,23 @@ BlockIndex::BlockIndex(const RecordFile& file) : file_(file) {
     coded += file.record(kBlockList, number);
   ByteReader fields(coded);
   head_ = take_record<Head>(fields);
-  top_ = IndexPage(std::string(fields.rest()), {});
+  top_ = IndexPage(std::move(coded.erase(0, sizeof head_)), {});
   if (!top_.ends_at(file.footer().keys, head_.text_bytes)) file.fail_damaged("its index does not add up");
 }
 
 BlockIndex::~BlockIndex() { PageCache::shared().forget(this); }
 
-std::shared_ptr<const IndexPage> BlockIndex::read_page(const IndexEntry& entry) const {
-  const std::string stored = file_.read(entry.offset, std::min(entry.bytes, kMaxRecordBytes));
+std::string BlockIndex::read_coded(const IndexEntry& entry) const {
+  std::string stored = file_.read(entry.offset, std::min(entry.bytes, kMaxRecordBytes));
   ByteReader fields(stored);
   const auto sum = take_record<uint64_t>(fields);
   if (sum != checksum(fields.rest(), entry.offset)) file_.fail_damaged("its index fails its checksum");
-  auto page = std::make_shared<const IndexPage>(std::string(fields.rest()), entry.start());
+  stored.erase(0, sizeof sum);
+  return stored;
+}
+
+std::shared_ptr<const IndexPage> BlockIndex::read_page(const IndexEntry& entry) const {
+  auto page = std::make_shared<const IndexPage>(read_coded(entry), entry.start());
   if (!page->ends_at(entry.ordinal + entry.keys, entry.position + entry.text_bytes))
     file_.fail_damaged("its index does not add up");
   return page;
@@ -102,9 +107,20 @@ std::shared_ptr<const IndexPage> BlockIndex::cached_page(const IndexEntry& entry
 uint64_t BlockIndex::check() const {
   uint64_t bytes = 0;
   uint64_t digest = 0;
-  for (IndexEntry page; top_.advance(page);) bytes += page.bytes;
-  for (StoredBlockCursor blocks(*this); blocks.next(); bytes += blocks.entry().bytes)
-    digest = digest_with(blocks.read(), digest);
+  // A check needs no separators, and long ones would take most of its memory.
+  StoredBlockCursor blocks(*this);
+  IndexEntry& page = blocks.top_;
+  for (size_t top_bytes = 0; skim_entry(top_.coded(), page, top_bytes); bytes += page.bytes) {
+    const std::string coded = read_coded(page);
+    IndexEntry& block = blocks.block_ = page.start();
+    for (size_t separator_bytes = top_bytes; skim_entry(coded, block, separator_bytes);) {
+      digest = digest_with(blocks.read(), digest);
+      blocks.scanned_bytes_ = bytes += block.bytes;
+    }
+    if (block.ordinal + block.keys != page.ordinal + page.keys ||
+        block.position + block.text_bytes != page.position + page.text_bytes)
+      file_.fail_damaged("its index does not add up");
+  }
   if (digest != head_.digest) file_.fail_damaged("it holds a block of another file");
   return bytes;
 }
@@ -170,7 +186,10 @@ std::string_view StoredBlockCursor::read() {
   if (block_.offset < buffer_offset_ || end > buffer_end_) {
     // A page lies after its blocks.
     const size_t bytes = block_.bytes + std::min({2 * scanned_bytes_, kMostAheadBytes, top_.offset - end});
-    if (buffer_.size() < bytes) buffer_ = std::string(bytes + 4096, '\0');
+    if (buffer_.size() < bytes) {
+      std::string().swap(buffer_);
+      buffer_.resize(bytes + 4096);
+    }
     buffer_end_ = 0;
     file.medium().read_at(block_.offset, buffer_.data(), bytes);
     buffer_offset_ = block_.offset;

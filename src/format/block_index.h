@@ -42,6 +42,8 @@ class BlockIndex {
   uint64_t check() const;
 
  private:
+  std::string read_coded(const IndexEntry& entry) const;
+
   const RecordFile& file_;
   Head head_{};
   IndexPage top_{{}, {}};
@@ -67,6 +69,8 @@ class StoredBlockCursor {
   std::string_view read();
 
  private:
+  friend class BlockIndex;
+
   void seek(uint64_t IndexEntry::* measure, uint64_t goal);
   void open_page();
 

@@ -13,12 +13,39 @@
 
 namespace prefixsort {
 
-void append_index_entry(const IndexEntry& before, const IndexEntry& entry, std::string& page) {
-  const size_t lcp = common_prefix(before.separator, entry.separator);
-  const uint64_t gap = entry.offset - (before.offset + before.bytes);
+namespace {
+
+void take_measures(ByteReader fields, size_t coded_bytes, IndexEntry& entry) {
+  entry.ordinal += std::exchange(entry.keys, fields.varint());
+  entry.position += std::exchange(entry.text_bytes, fields.varint());
+  const uint64_t tagged = fields.varint();
+  entry.offset += std::exchange(entry.bytes, tagged / 2) + (tagged % 2 == 0 ? 0 : fields.varint());
+  if (entry.ordinal + entry.keys <= entry.ordinal || entry.position + entry.text_bytes <= entry.position)
+    fail(Fault::kCorrupt, "an index does not ascend");
+  entry.next = coded_bytes - fields.rest().size();
+}
+
+}  // namespace
+
+bool skim_entry(std::string_view coded, IndexEntry& entry, size_t& separator_bytes) {
+  ByteReader fields(coded.substr(entry.next));
+  if (fields.done()) return false;
+  const uint64_t lcp = fields.varint();
+  const size_t last_bytes = std::exchange(separator_bytes, lcp + fields.sized().size());
+  if (lcp > last_bytes || separator_bytes > kMaxKeyBytes) fail(Fault::kCorrupt, "an index does not parse");
+  take_measures(fields, coded.size(), entry);
+  return true;
+}
+
+void append_separator(std::string_view before, std::string_view separator, std::string& page) {
+  const size_t lcp = common_prefix(before, separator);
   append_varint(page, lcp);
-  append_varint(page, entry.separator.size() - lcp);
-  page.append(entry.separator, lcp);
+  append_varint(page, separator.size() - lcp);
+  page.append(separator, lcp);
+}
+
+void append_measures(uint64_t end_of_last, const IndexEntry& entry, std::string& page) {
+  const uint64_t gap = entry.offset - end_of_last;
   append_varint(page, entry.keys);
   append_varint(page, entry.text_bytes);
   append_varint(page, (2 * entry.bytes) + (gap == 0 ? 0 : 1));
@@ -31,8 +58,6 @@ IndexPage::IndexPage(std::string coded, IndexEntry start)
   for (IndexEntry entry = std::move(start); advance(entry);) {
     end_ordinal_ = entry.ordinal + entry.keys;
     end_position_ = entry.position + entry.text_bytes;
-    if (end_ordinal_ <= entry.ordinal || end_position_ <= entry.position)
-      fail(Fault::kCorrupt, "an index does not ascend");
     // Long separators are copied more seldom, so that the copies stay smaller than the page.
     if (restarts_.empty() ||
         entry.next - restarts_.back().next >= kRestartBytes + (2 * entry.separator.size()))
@@ -49,11 +74,7 @@ bool IndexPage::advance(IndexEntry& entry) const {
   if (lcp > entry.separator.size() || lcp + rest.size() > kMaxKeyBytes)
     fail(Fault::kCorrupt, "an index does not parse");
   entry.separator.erase(lcp).append(rest);
-  entry.ordinal += std::exchange(entry.keys, fields.varint());
-  entry.position += std::exchange(entry.text_bytes, fields.varint());
-  const uint64_t tagged = fields.varint();
-  entry.offset += std::exchange(entry.bytes, tagged / 2) + (tagged % 2 == 0 ? 0 : fields.varint());
-  entry.next = coded_.size() - fields.rest().size();
+  take_measures(fields, coded_.size(), entry);
   return true;
 }
 

@@ -23,7 +23,11 @@ struct IndexEntry {
   IndexEntry start() const { return {.separator = separator, .ordinal = ordinal, .position = position}; }
 };
 
-void append_index_entry(const IndexEntry& before, const IndexEntry& entry, std::string& page);
+// The two halves of a coded entry. Separators may be as long as keys, so a writer codes each as it comes.
+void append_separator(std::string_view before, std::string_view separator, std::string& page);
+void append_measures(uint64_t end_of_last, const IndexEntry& entry, std::string& page);
+// Moves to the next of some coded entries, if there is one, but only measures its separator.
+bool skim_entry(std::string_view coded, IndexEntry& entry, size_t& separator_bytes);
 
 // Front-coded index entries: a page, or the top level. They stay coded in memory, beside a whole copy of
 // one in about 30, at which a search starts. Immutable. Damage throws kCorrupt.
@@ -40,6 +44,7 @@ class IndexPage {
   bool ends_at(uint64_t ordinal, uint64_t position) const {
     return end_ordinal_ == ordinal && end_position_ == position;
   }
+  std::string_view coded() const { return coded_; }
   size_t memory_bytes() const { return memory_bytes_; }
 
  private:

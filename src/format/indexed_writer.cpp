@@ -26,20 +26,26 @@ void replace(Value& old, Value value) {
 
 }  // namespace
 
+void IndexedWriter::start_block(std::string_view separator) {
+  const bool starts_page = coded_page_.empty();
+  if (starts_page) start_page(separator);
+  append_separator((starts_page ? page_ : block_).separator, separator, coded_page_);
+  replace(block_.separator, std::string(separator));
+}
+
 void IndexedWriter::end_block(uint64_t offset, std::string& out) {
   invariant(block_.keys >= builder_.entries(), "a key occurs at least once");
   const size_t start = out.size();
   builder_.finish(out, block_.ordinal);
   prove(std::string_view(out).substr(start));
-  block_.offset = offset;
+  const uint64_t end_of_last = std::exchange(block_.offset, offset) + block_.bytes;
   block_.bytes = out.size() - start;
   head_.digest = BlockIndex::digest_with(std::string_view(out).substr(start), head_.digest);
   ++head_.blocks;
-  if (coded_page_.empty()) start_page();
-  append_index_entry(coded_page_.empty() ? page_ : last_block_, block_, coded_page_);
-  IndexEntry next{.ordinal = block_.ordinal + block_.keys, .position = block_.position + block_.text_bytes};
-  replace(last_block_, std::exchange(block_, std::move(next)));
-  if (coded_page_.size() >= (tiny_ ? 40 : 4000)) end_page(offset + last_block_.bytes, out);
+  append_measures(end_of_last, block_, coded_page_);
+  block_.ordinal += std::exchange(block_.keys, 0);
+  block_.position += std::exchange(block_.text_bytes, 0);
+  if (coded_page_.size() >= (tiny_ ? 40 : 4000)) end_page(offset + block_.bytes, out);
 }
 
 void IndexedWriter::prove(std::string_view block) {
@@ -55,25 +61,25 @@ void IndexedWriter::prove(std::string_view block) {
 
 // The top level stays in memory, so it has room for one longest key and a little for each page. A separator
 // that needs more is cut short there, and its page has the rest.
-void IndexedWriter::start_page() {
+void IndexedWriter::start_page(std::string_view separator) {
   constexpr size_t kLeastBytes = 32;
   const size_t room = tiny_ ? 0 : kMaxKeyBytes + (block_.offset / 4096);
   const size_t new_bytes = kLeastBytes + room - std::min(room, coded_top_.size());
-  const size_t lcp = common_prefix(last_page_.separator, block_.separator);
-  page_ = {.separator = block_.separator.substr(0, lcp + new_bytes),
-           .ordinal = block_.ordinal,
-           .position = block_.position};
+  separator = separator.substr(0, common_prefix(page_.separator, separator) + new_bytes);
+  append_separator(page_.separator, separator, coded_top_);
+  replace(page_.separator, std::string(separator));
+  page_.ordinal = block_.ordinal;
+  page_.position = block_.position;
+  block_.offset = block_.bytes = 0;  // a page's first gap is from the file's start
 }
 
 void IndexedWriter::end_page(uint64_t offset, std::string& out) {
   out.append(bytes_of(checksum(coded_page_, offset))).append(coded_page_);
-  page_.offset = offset;
+  const uint64_t end_of_last = std::exchange(page_.offset, offset) + page_.bytes;
   page_.bytes = sizeof(uint64_t) + coded_page_.size();
   page_.keys = block_.ordinal - page_.ordinal;
   page_.text_bytes = block_.position - page_.position;
-  append_index_entry(last_page_, page_, coded_top_);
-  replace(last_page_, std::exchange(page_, {}));
-  replace(last_block_, {});
+  append_measures(end_of_last, page_, coded_top_);
   replace(coded_page_, {});
 }
 

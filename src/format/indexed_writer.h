@@ -20,7 +20,7 @@ class IndexedWriter {
   }
   template <typename Text = std::string_view>
   void add(const Entry& entry, Padded packed_tail = {}) {
-    if (builder_.empty() && head_.blocks > 0) block_.separator = entry.key.substr(0, entry.lcp + 1);
+    if (builder_.empty()) start_block(entry.key.substr(0, head_.blocks > 0 ? entry.lcp + 1 : 0));
     block_.keys += entry.count;
     block_.text_bytes += (entry.key.size() + 1) * entry.count;
     front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
@@ -41,7 +41,8 @@ class IndexedWriter {
     return (31 * digest) + (checksum(entry.key) * ((2 * entry.count) + 1));
   }
   void prove(std::string_view block);
-  void start_page();
+  void start_block(std::string_view separator);
+  void start_page(std::string_view separator);
   void end_page(uint64_t offset, std::string& out);
 
   std::shared_ptr<const KeyModel> model_;
@@ -51,9 +52,7 @@ class IndexedWriter {
   bool tiny_;
   BlockIndex::Head head_{.model_id = model_->id()};
   IndexEntry block_;
-  IndexEntry last_block_;
   IndexEntry page_;
-  IndexEntry last_page_;
   std::string coded_page_;
   std::string coded_top_;
   uint64_t front_coded_bytes_ = 0;
