@@ -35,6 +35,19 @@ ranges in step, and slots by weight made 1,255 races among equal nodes there. Wh
 So `NodeHealth` keeps one pace for each node, with open ranges counted as half done. A node is expected to need its open work at that pace, or as long again as it has
 stalled. The range that would end last is raced while an idle node would finish it a second sooner. The code is no shorter than before, but has fewer cases, and also names laggards.
 
+### A slow owner has more than half to do
+
+`TheLastRangesDoNotSitOnSlowOwners` failed after an unrelated change to listing. Half a range at half speed takes as long as a race, so the last ranges of such owners were raced only once they had stalled.
+But they were far from half done. These are tails in largest ranges, over 20 seeds:
+
+| Time left | Uneven: mean, worst | Races if uneven | Races if equal |
+|---|---|---|---|
+| Half of the open work, as before | 1.60, 2.07 | 42 | 3 |
+| Two thirds | 1.55, 1.73 | 46 | 25 |
+| Three quarters | 1.55, 1.65 | 46 | 27 |
+| All, less the time since the last range ended | 1.57, 1.77 | 45 | 26 |
+| **All, less half of what it takes a usual node** | 1.54, 1.66 | 45 | 5 |
+
 ## What stayed, and what went
 
 On 16 nodes at 5 Mbit/s, single runs in pairs, on a heavily loaded machine.
