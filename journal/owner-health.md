@@ -48,6 +48,9 @@ But they were far from half done. These are tails in largest ranges, over 20 see
 | All, less the time since the last range ended | 1.57, 1.77 | 45 | 26 |
 | **All, less half of what it takes a usual node** | 1.54, 1.66 | 45 | 5 |
 
+The last rule is the commit "Expect a slow owner to have more than half of its ranges left", and was undone. With it, `AStragglerThatTheBudgetCannotReplaceIsWaitedFor` fails: the slow origin
+is replaced when two ranges are left. Applying the rule only to owners that have finished a range did not help. So the tail's test stays marked as an open bug.
+
 ## What stayed, and what went
 
 On 16 nodes at 5 Mbit/s, single runs in pairs, on a heavily loaded machine.
