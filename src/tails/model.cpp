@@ -21,7 +21,7 @@ void visit(auto& each, NameCode& code) {
        code.spelling);
 }
 void visit(auto& each, Form& form) { each(form.kind, form.alphabet, form.size, form.lead); }
-void visit(auto& each, Field& field) {
+void visit(auto& each, FieldCode& field) {
   each(field.lead, field.end, field.columns, field.next, field.next_code, field.words, field.forms);
   each(field.form_code, field.numbers, field.follows_digest, field.names);
 }
@@ -97,7 +97,7 @@ struct CodeLister {
   std::vector<Code*> codes;
 };
 
-void add_steps(Model& model, Field& field) {
+void add_steps(Model& model, FieldCode& field) {
   const auto add = [&](Form::Kind kind, std::string_view text, uint8_t variant = 0, uint8_t size = 0) {
     require(model.steps.size() < UINT16_MAX);
     model.steps.push_back({static_cast<uint32_t>(model.texts.size()),
@@ -120,16 +120,17 @@ void add_steps(Model& model, Field& field) {
 }  // namespace
 
 void Model::prepare_fields() {
-  require(fields.size() > kRest && fields.size() <= kMostFields && fields[kStart].end != Field::kAtEndOfLine);
-  require(fields[kRest].end == Field::kAtEndOfLine && fields[kRest].lead.size() == 0 &&
+  require(fields.size() > kRest && fields.size() <= kMostFields &&
+          fields[kStart].end != FieldCode::kAtEndOfLine);
+  require(fields[kRest].end == FieldCode::kAtEndOfLine && fields[kRest].lead.size() == 0 &&
           fields[kRest].columns == 0);
-  for (Field& field : fields) {
-    require(field.end <= Field::kAtEndOfLine && !field.next.empty() && field.next.back() == kRest);
+  for (FieldCode& field : fields) {
+    require(field.end <= FieldCode::kAtEndOfLine && !field.next.empty() && field.next.back() == kRest);
     require(std::ranges::max(field.next) < fields.size());
     add_steps(*this, field);
     field.word_index = WordIndex(field.words);
-    if (!field.words.empty() && field.end <= Field::kAtQuote)
-      field.usual = Word(std::string(field.words[0].view()) + (field.end == Field::kAtQuote ? '"' : ' '));
+    if (!field.words.empty() && field.end <= FieldCode::kAtQuote)
+      field.usual = Word(std::string(field.words[0].view()) + (field.end == FieldCode::kAtQuote ? '"' : ' '));
     field.next_code.prepare(field.next.size());
     field.form_code.prepare(steps.size() - field.first_step);
     if (std::ranges::count(field.forms, Form::kNumber, &Form::kind) > 0)

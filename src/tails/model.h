@@ -28,7 +28,7 @@ struct Form {
   Word lead;             // such as "sha1:" or "https://www."
 };
 
-struct Field {
+struct FieldCode {
   // Where its value ends.
   enum End : uint8_t { kAtSpace, kAtQuote, kAtCommaOrBrace, kAtEndOfLine };
 
@@ -86,7 +86,7 @@ struct Model {
   std::string store();
   std::vector<Code*> codes();
 
-  std::vector<Field> fields;
+  std::vector<FieldCode> fields;
   std::vector<Word> shapes;  // the numbers of their steps, two bytes each
   Code shape_code;           // 1 + a shape, or 0 if its fields and forms follow
   UrlCode urls;
@@ -114,10 +114,10 @@ struct Model {
   return std::min<size_t>(count, UINT8_MAX);
 }
 
-[[gnu::always_inline]] inline size_t value_bytes(Padded rest, Field::End end) {
-  if (end == Field::kAtQuote) return find_byte(rest, '"');
-  if (end == Field::kAtSpace) return find_byte(rest, ' ');
-  return end == Field::kAtCommaOrBrace ? find_byte(rest, ',', '}') : rest.size();
+[[gnu::always_inline]] inline size_t value_bytes(Padded rest, FieldCode::End end) {
+  if (end == FieldCode::kAtQuote) return find_byte(rest, '"');
+  if (end == FieldCode::kAtSpace) return find_byte(rest, ' ');
+  return end == FieldCode::kAtCommaOrBrace ? find_byte(rest, ',', '}') : rest.size();
 }
 
 // What predicts a tail.

@@ -17,7 +17,7 @@ constexpr size_t kFullBytes =
     kMostShortBytes - kMostShapeBytes - ((Code::kMostBits + Template::kMostBits + 7) / 8);
 
 Writer put_steps(const Model& model, std::string_view shape, Writer out) {
-  const Field* last = &model.fields[kStart];
+  const FieldCode* last = &model.fields[kStart];
   for (size_t at = 0; at < shape.size(); at += 2) {
     uint16_t step = 0;
     std::memcpy(&step, &shape[at], sizeof step);
@@ -54,7 +54,7 @@ class Packer {
 
   // Returns the shape.
   [[gnu::always_inline]] Padded put_fields(Padded rest) {
-    const Field* field = &model_.fields[kStart];
+    const FieldCode* field = &model_.fields[kStart];
     size_t steps = 0;
     do {
       field = steps + 1 < kMostShapeSteps ? &next_field(*field, rest) : &model_.fields[kRest];
@@ -67,7 +67,7 @@ class Packer {
       const size_t size = value_bytes(rest, field->end);
       rooms_.shape[steps++] = put_value(*field, padded(rest.data(), size));
       rest = rest.from(size);
-    } while (field->end != Field::kAtEndOfLine);
+    } while (field->end != FieldCode::kAtEndOfLine);
     return padded(reinterpret_cast<const char*>(rooms_.shape.data()), 2 * steps);
   }
 
@@ -87,9 +87,9 @@ class Packer {
   }
 
  private:
-  [[gnu::always_inline]] const Field& next_field(const Field& last, Padded rest) const {
+  [[gnu::always_inline]] const FieldCode& next_field(const FieldCode& last, Padded rest) const {
     for (const uint16_t* next = last.next.data();; ++next) {
-      const Field& field = model_.fields[*next];
+      const FieldCode& field = model_.fields[*next];
       if (starts_with(rest, field.lead.view()) &&
           (field.columns == 0 || (!rest.starts_with('{') && field.columns == count_columns(rest))))
         return field;
@@ -97,7 +97,7 @@ class Packer {
   }
 
   // Returns the step of the first form that fits.
-  [[gnu::always_inline]] unsigned put_value(const Field& field, Padded value) {
+  [[gnu::always_inline]] unsigned put_value(const FieldCode& field, Padded value) {
     if (const std::optional<uint32_t> word = field.word_index.find(field.words, value))
       return field.first_step + 1 + *word;
     unsigned step = field.first_form_step;
@@ -112,7 +112,8 @@ class Packer {
     return field.first_step;
   }
 
-  [[gnu::always_inline]] std::optional<unsigned> put_as(const Field& field, const Form& form, Padded value) {
+  [[gnu::always_inline]] std::optional<unsigned> put_as(const FieldCode& field, const Form& form,
+                                                        Padded value) {
     if (form.kind == Form::kUrl) return model_.urls.put(value, head_.surt, model_.spelling, text_);
     if (form.kind == Form::kDigest) {
       const Alphabet alphabet = kAlphabets[form.alphabet];

@@ -35,40 +35,41 @@ struct Value {
 
 // The fields as they are seen, before the rare ones are dropped.
 struct SeenField {
-  Field field;
+  FieldCode field;
   std::vector<Value> values;
   Counts<size_t> next;
 };
 
 // A lead, where the value ends, and for columns between spaces, how many there are and which this is.
-using FieldKey = std::tuple<std::string_view, Field::End, size_t, size_t>;
+using FieldKey = std::tuple<std::string_view, FieldCode::End, size_t, size_t>;
 
 // The next field in JSON. Its lead runs up to the next value.
 FieldKey json_field(std::string_view rest) {
   const size_t colon = rest.find("\":", 1);
   size_t end = colon == rest.npos ? colon : rest.find_first_not_of(' ', colon + 2);
   if (end >= std::min(rest.size(), kMostWordBytes))
-    return {rest.size() <= 4 ? rest : "", Field::kAtEndOfLine, 0, 0};
+    return {rest.size() <= 4 ? rest : "", FieldCode::kAtEndOfLine, 0, 0};
   const bool is_quoted = rest[end] == '"';
   if (is_quoted) ++end;
-  return {rest.substr(0, end), is_quoted ? Field::kAtQuote : Field::kAtCommaOrBrace, 0, 0};
+  return {rest.substr(0, end), is_quoted ? FieldCode::kAtQuote : FieldCode::kAtCommaOrBrace, 0, 0};
 }
 
 std::vector<SeenField> cut_into_fields(std::span<Line> lines) {
   std::vector<SeenField> seen(2);
-  seen[kStart].field.end = Field::kAtSpace;
-  std::map<FieldKey, size_t> numbers = {{{"", Field::kAtEndOfLine, 0, 0}, kRest}};
+  seen[kStart].field.end = FieldCode::kAtSpace;
+  std::map<FieldKey, size_t> numbers = {{{"", FieldCode::kAtEndOfLine, 0, 0}, kRest}};
   for (Line& line : lines) {
     Padded rest = line.key.from(line.head_bytes);
     const size_t columns = count_columns(rest);
     bool is_json = false;
     for (size_t last = kStart, step = 0;
-         seen[last].field.end != Field::kAtEndOfLine && step + 1 < kMostShapeSteps; ++step) {
+         seen[last].field.end != FieldCode::kAtEndOfLine && step + 1 < kMostShapeSteps; ++step) {
       is_json |= rest.starts_with(step == 0 ? "{" : " {");
       const FieldKey key =
-          is_json ? json_field(rest)
-                  : FieldKey(step == 0 ? "" : " ", step + 1 < columns ? Field::kAtSpace : Field::kAtEndOfLine,
-                             columns, step);
+          is_json
+              ? json_field(rest)
+              : FieldKey(step == 0 ? "" : " ",
+                         step + 1 < columns ? FieldCode::kAtSpace : FieldCode::kAtEndOfLine, columns, step);
       const size_t number = numbers.try_emplace(key, seen.size()).first->second;
       if (number == seen.size())
         seen.push_back({{Word(get<0>(key)), get<1>(key), static_cast<uint8_t>(step == 0 ? get<2>(key) : 0)}});
@@ -94,7 +95,7 @@ std::vector<SeenField> find_fields(std::span<Line> lines, size_t most) {
     SeenField& one = fields.emplace_back(std::move(seen[number]));
     // A bare value's lead is the start of a quoted one's, so it is tried later.
     for (auto& [next, count] : one.next)
-      if (seen[next].field.end == Field::kAtCommaOrBrace) count = 0;
+      if (seen[next].field.end == FieldCode::kAtCommaOrBrace) count = 0;
     for (const size_t next : commonest(one.next, kMostFields, 0)) {
       const size_t place = std::ranges::find(kept, next) - kept.begin();
       if (place < kept.size() && place != kRest) one.field.next.push_back(place);
@@ -194,7 +195,7 @@ void add_usual_leads(std::span<const Value> values, std::vector<std::string>& fo
 }
 
 // `most_bytes` is for the whole model.
-void choose_forms(Field& field, std::span<const Value> values, size_t most_bytes) {
+void choose_forms(FieldCode& field, std::span<const Value> values, size_t most_bytes) {
   Census census = take_census(values);
   const size_t names = census.names.size();
   std::vector<std::string> chosen = commonest(census.forms, kMostForms, (values.size() / 1000) + 1);
@@ -240,7 +241,7 @@ bool fit_codes(Model& model, std::span<const Line> lines, size_t most_shapes) {
     ++shapes[tally_tail(model, line.key, line.head_bytes, values, packed)];
   }
   uint64_t spelled_bytes = values.total(model.spelling.bytes);
-  for (const Field& field : model.fields) spelled_bytes += values.total(field.names.spelling.bytes);
+  for (const FieldCode& field : model.fields) spelled_bytes += values.total(field.names.spelling.bytes);
   // Later lines may have to spell what these did not.
   for (size_t i = 0; i < lines.size(); i += (lines.size() / 8) + 1)
     for (const uint8_t byte : lines[i].key.from(lines[i].head_bytes))

@@ -12,7 +12,7 @@ static_assert(kMostUrlBytes >= 8 * kMostShortBytes, "a name fits the room of a U
 // For a shape that has no code.
 std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step, kMostShapeSteps>& steps) {
   size_t count = 0;
-  for (const Field* field = &model.fields[kStart]; field->end != Field::kAtEndOfLine;) {
+  for (const FieldCode* field = &model.fields[kStart]; field->end != FieldCode::kAtEndOfLine;) {
     require(count < steps.size());
     field = &model.fields[field->next[in.take(field->next_code)]];
     steps[count++] = model.steps[field->first_step + in.take(field->form_code)];
@@ -39,7 +39,7 @@ std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step
   append<kPaddingBytes>(key.extend(head_text.size()), head_text);
   const char* const texts = model.texts.data();
   for (const Step step : steps) {
-    const Field& field = model.fields[step.field];
+    const FieldCode& field = model.fields[step.field];
     const size_t most_bytes = step.kind == Form::kSpelled ? model.spelling.take_size(text) : sizeof(UrlRoom);
     char* out = append<2 * kStride>(key.extend(step.text_bytes + most_bytes),
                                     padded(texts + step.text_at, step.text_bytes));
