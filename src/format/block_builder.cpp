@@ -12,13 +12,15 @@
 //   numbers  2 x zigzag(the head's LCP less the one before) + is odd | if odd: [1] count
 //
 // An entry is odd if its count is not 1, or if it has no tail though the model packs tails, which the 1
-// marks. See journal/small-blocks.md for why.
+// marks. In a block whose tails would pack badly, no entry has one. See journal/small-blocks.md for why.
 
 #include "format/block_builder.h"
 
 #include "base/cpu.h"
+#include "format/block_iterator.h"
 #include "format/fixed_record.h"
 #include "format/key_model_codes.h"
+#include "tails/fit.h"
 #include "text/window.h"
 
 namespace prefixsort {
@@ -43,6 +45,16 @@ size_t general_weight(size_t finished_weight) {
   return lines + std::popcount(text::low_bits(line_ends(), text.size() - at));
 }
 
+// What the LCPs leave of a newly loaded block's keys, or nothing if one block could not hold that.
+std::optional<size_t> bytes_as_text(BlockIterator& rows, size_t base_bytes) {
+  constexpr size_t kMostWeight = 64 << 10;  // before the last entry
+  constexpr size_t kEntryWeight = 16;
+  size_t bytes = rows.entry().key.size() - base_bytes;
+  for (; rows.next(); bytes += rows.entry().key.size() - rows.entry().lcp)
+    if (bytes + (kEntryWeight * rows.number()) > kMostWeight) return std::nullopt;
+  return bytes;
+}
+
 }  // namespace
 
 BlockBuilder::BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale scale, Codec general)
@@ -63,22 +75,51 @@ void BlockBuilder::start_block() {
   finished_weight_ += weight_;
   columns_.last_lcp = entries_ = weight_ = 0;
   least_lcp_ = UINT32_MAX;
+  holds_cdx_lines_ = false;
   full_weight_ = std::max(static_cast<size_t>(scale_) << 10,
                           general_blocks_left_ > 0 ? general_weight(finished_weight_) : 0);
 }
 
 void BlockBuilder::add_with_tail(const Entry& entry, Padded key, Padded packed_tail) {
-  const std::optional<size_t> head_bytes = TailCode::split(key);
-  const Padded head(key.substr(0, head_bytes.value_or(key.size())));
-  const size_t lcp = std::min<size_t>(entry.lcp, head.size());
-  columns_.add(lcp, head.from(lcp), entry.count, !head_bytes);
-  if (head_bytes && packed_tail.empty()) {
-    packed_tail_.clear();
-    model_->codes().tails->pack(key, head.size(), packed_tail_);
-    packed_tail = Padded(packed_tail_.view());
-  }
-  if (head_bytes) tails_->add(packed_tail);
-  weigh(tails_->size());
+  const auto add_row = [&](const Entry& row, Padded tail) __attribute__((always_inline)) {
+    const Padded line(row.key);
+    const std::optional<size_t> head_bytes = holds_cdx_lines_ ? std::nullopt : TailCode::split(line);
+    const Padded head(line.substr(0, head_bytes.value_or(line.size())));
+    const size_t lcp = std::min<size_t>(row.lcp, head.size());
+    columns_.add(lcp, head.from(lcp), row.count, !head_bytes);
+    if (head_bytes && tail.empty()) {
+      packed_tail_.clear();
+      model_->codes().tails->pack(line, head.size(), packed_tail_);
+      tail = Padded(packed_tail_.view());
+    }
+    const bool fits =
+        !head_bytes || add_and_judge(*tails_, tail, line.size() - std::max<size_t>(row.lcp, head.size()));
+    weigh(tails_->size());
+    return fits;
+  };
+  if (entries_ == 1) spare_ = key.substr(0, entry.lcp);  // the block's base
+  if (add_row({key, entry.lcp, entry.count}, packed_tail)) [[likely]]
+    return;
+
+  // The block is read back and built again: as text from now on, if it packs badly as a whole.
+  const std::string base = std::exchange(spare_, {});
+  const size_t packed_bytes = columns_.text.size() + tails_->size();
+  std::string block;
+  finish(block);
+  BlockIterator rows(model_);
+  rows.load(block, base);
+  const std::optional<size_t> text_bytes = bytes_as_text(rows, base.size());
+  holds_cdx_lines_ = text_bytes && packs_badly(packed_bytes, *text_bytes);
+  if (holds_cdx_lines_) full_weight_ = std::max(full_weight_, general_weight(finished_weight_));
+  entries_ = rows.entries();
+  spare_ = base;
+  rows.move_to(0);
+  do {
+    Entry row = rows.entry();
+    if (rows.number() == 0) row.lcp = base.size();
+    least_lcp_ = std::min(least_lcp_, row.lcp);
+    add_row(row, rows.packed_tail());
+  } while (rows.next());
 }
 
 void BlockBuilder::finish(std::string& out, uint64_t seed) {
@@ -110,6 +151,7 @@ void BlockBuilder::finish(std::string& out, uint64_t seed) {
 void BlockBuilder::pack_columns() {
   constexpr size_t kMostBlocksBetweenTries = 8;
   if (weight_ > kSwollenWeight) return pack_generally(body_);  // a contest would take two more copies
+  if (tails_ && holds_cdx_lines_) return pack_generally(body_);
   if (general_blocks_left_ > 0) {
     --general_blocks_left_;
     return pack_generally(body_);

@@ -51,6 +51,10 @@ void BlockIterator::load(std::string_view stored_blocks, std::string_view base) 
   base_ = base.substr(0, first.lcp);
   size_t lcp = common_prefix(entry_.key, base_);
   if (lcp == first.lcp) lcp += common_prefix(entry_.key.substr(lcp), suffix_of(first));
+  // The LCP may go on into the tail, and the key before may have been stored as text.
+  if (first.tail != kNoTail && lcp == first.lcp + first.suffix_bytes &&
+      entry_.key.data() != key_.view().data())
+    with_padding(entry_.key, key_);
   head_.resize(std::max(head_.size(), extent.head_bytes + kPaddingBytes));
   copy_text(suffix_of(first), std::ranges::copy(base_, head_.data()).out);
   entries_ = extent.entries;

@@ -186,6 +186,37 @@ TEST(Block, AnAgedModelCostsLittle) {
   }
 }
 
+std::string noisy_tail(Random& random) {
+  std::string key = word(random) + " 20240101 ";
+  while (key.size() < 500) key += binary(random);
+  return key;
+}
+
+std::string shared_tail(Random& random) {
+  Random stem(random() % 5);
+  return noisy_tail(stem) + path(random);
+}
+
+TEST(Block, AnUnfitTailCodeCostsLittle) {
+  for (const KeyMaker make : {noisy_tail, shared_tail}) {
+    const Keys keys = make_keys(make, 3000, 5);
+    EXPECT_LT(stored_bytes(build(models()[2], keys)), stored_bytes(build(KeyModel::none(), keys)) * 6 / 5);
+  }
+}
+
+TEST(Block, TextAndPackedTailsTakeTurnsAmongEqualHeads) {
+  const KeyMaker mixed = [](Random& random) {
+    std::string key = fmt::format("org,a)/ 2024010{}120000 https://a.org/ text/html 200 ", random() % 7);
+    key += letters(random, 32, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") + " 1";
+    if (random() % 100 == 0) key += noisy_tail(random);
+    return key;
+  };
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const Keys keys = make_keys(mixed, 5000, seed);
+    expect_scan(models()[2], build(models()[2], keys));
+  }
+}
+
 TEST(Block, PackedTailsAreTakenOverAsTheyAre) {
   const Model& model = models()[2];
   BlockIterator heads(model, BlockIterator::Gives::kHeads);
@@ -198,7 +229,7 @@ TEST(Block, PackedTailsAreTakenOverAsTheyAre) {
       ASSERT_EQ(heads.whole_key(), entry.key);
       ASSERT_EQ(heads.entry().lcp, std::min<size_t>(entry.lcp, heads.entry().key.size()));
       tails += heads.entry().key.size() < entry.key.size() ? 1 : 0;
-      builder.add(heads.entry(), heads.packed_tail());
+      builder.add(entry, heads.packed_tail());
       heads.next();
     }
     std::string again;

@@ -45,13 +45,13 @@ void for_each_entry(BlockIterator keys, std::string_view blocks, const auto& vis
   }
 }
 
-// As a merge does, without unpacking tails.
+// As a merge does, without packing tails again.
 std::string copy_blocks(const Model& model, std::string_view blocks) {
   std::string copy;
   BlockBuilder builder(model);
-  for_each_entry(BlockIterator(model, BlockIterator::Gives::kHeads), blocks, [&](BlockIterator& heads) {
-    if (builder.ends_before(heads.entry()) || builder.entries() == 7) builder.finish(copy);
-    builder.add<Padded>(heads.entry(), heads.packed_tail());
+  for_each_entry(BlockIterator(model), blocks, [&](BlockIterator& keys) {
+    if (builder.ends_before(keys.entry()) || builder.entries() == 7) builder.finish(copy);
+    builder.add<Padded>(keys.entry(), keys.packed_tail());
   });
   builder.finish(copy);
   return copy;
