@@ -14,11 +14,6 @@ UNFIT = {
 }
 
 
-class TooLarge(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=TooLarge, strict=True, reason="packed tails never fall back to a general codec")
 @pytest.mark.parametrize("kind", UNFIT)
 def test_tails_that_the_model_does_not_fit_still_make_a_small_copy(cluster, kind):
     dice, (make, share) = random.Random(1), UNFIT[kind]
@@ -31,5 +26,4 @@ def test_tails_that_the_model_does_not_fit_still_make_a_small_copy(cluster, kind
 
     sent = report_of(cluster, job)["bytes"]
     most_bytes = 0.3 * len(usual) + share * sum(len(as_lines(keys)) for keys in others)
-    if max(sent["replication"], sent["mirror"]) > most_bytes:
-        raise TooLarge(f"{sent}, where {most_bytes:.0f} bytes would do for a copy")
+    assert max(sent["replication"], sent["mirror"]) <= most_bytes, sent

@@ -55,6 +55,25 @@ TEST(PackedTails, ArriveUnchangedAndInFewerBytes) {
   EXPECT_LT(sent_bytes[1], sent_bytes[0]);
 }
 
+TEST(PackedTails, GiveWayToTextIfTheyPackBadly) {
+  std::mt19937_64 random(1);
+  std::string stem = "org,a)/ 20240101000000 ";
+  while (stem.size() < 1000) stem += fmt::format("{:x}", random());
+  Origins origins(2);
+  for (int line = 0; line < 2000; ++line) ++origins[line % 2][stem + std::to_string(random())];
+  for (const bool whole_keys : {false, true}) {
+    TestExchange exchange(origins, 1);
+    exchange.options.packet_bytes = 64 << 10;
+    exchange.options.packing = {.model = cdx_model()};
+    exchange.options.packing.whole_keys = whole_keys;
+    TestChannel channel = exchange.channel();
+    expect_entries(KeyFileCursor(*exchange.pull(channel).segment), keys_within(origins));
+    uint64_t bytes = 0;
+    for (const auto& call : channel.calls) bytes += call.wire_bytes;
+    EXPECT_LT(bytes, 2000 * 50);
+  }
+}
+
 // Each URL is captured `captures` times, on any origin. Its last `path_bytes` are random.
 Origins captured_urls(int captures, size_t path_bytes) {
   std::mt19937_64 random(1);

@@ -6,6 +6,7 @@
 #include "base/cpu.h"
 #include "format/key_model_codes.h"
 #include "strings/entry.h"
+#include "tails/fit.h"
 #include "text/window.h"
 
 namespace prefixsort {
@@ -71,14 +72,17 @@ PacketWriter::PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec code
   if (model != nullptr && model->codes().tails) tails_.emplace(*model->codes().tails);
 }
 
-// A packed tail cannot be cut, so it goes whole even if the reader knows its start.
+// A packed tail cannot be cut, so it goes whole even if the reader knows its start. After one that packs
+// badly, the rest of the packet is text. The last packed tail is kept only if it fitted.
 void PacketWriter::add_rest_with_tail(Padded key, size_t known) {
-  const std::optional<size_t> head_bytes = TailCode::split(key);
+  const bool gave_up = tails_->count() > 0 && packed_tail_.empty();
+  const std::optional<size_t> head_bytes = gave_up ? std::nullopt : TailCode::split(key);
   if (!head_bytes) return add_text(key.from(known));
   add_text(Padded(key.substr(0, *head_bytes)).from(std::min(known, *head_bytes)));
   packed_tail_.clear();
   model_->codes().tails->pack(key, *head_bytes, packed_tail_);
-  tails_->add(Padded(packed_tail_.view()));
+  if (!add_and_judge(*tails_, Padded(packed_tail_.view()), key.size() - std::max(known, *head_bytes)))
+    packed_tail_.clear();
   tail_weight_ = tails_->size() * 1000 / kWantedThousandths;
 }
 
@@ -170,7 +174,7 @@ void PacketReader::load_tails(ByteReader& packet) {
 Padded PacketReader::take_rest(KeyBuffer& key) {
   key.advance(key.view().size(), text());
   const Padded known = key.view();
-  const std::optional<size_t> head_bytes = tail_count_ > 0 ? TailCode::split(known) : std::nullopt;
+  const std::optional<size_t> head_bytes = tail_ < tail_count_ ? TailCode::split(known) : std::nullopt;
   packed_tail_.clear();
   if (head_bytes) {
     key_.clear();
