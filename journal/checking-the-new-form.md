@@ -42,7 +42,7 @@ The chains had removals, `-u`, kills, pauses and emptied disks. Another 83 of th
 | Random bytes | Replication | 24,448 | 31,020 |
 | Long runs of one token | Replication | 592 | 19,665 |
 
-Keys and the bound are right. But an LCP no longer reaches into a tail, and random tails grow by a quarter. `tests/test_unfit_model.py` is expected to fail, and passes on 0.7.0.
+Keys and the bound are right. But an LCP no longer reaches into a tail, and random tails grow by a quarter. `tests/test_unfit_model.py` failed, and passed on 0.7.0. Such tails now [give way to text](small-blocks.md#tails-that-pack-badly).
 
 `test_every_byte_that_the_kernel_carries_is_in_one_counter` failed with TLS, before its job: it found no moment of rest in 30 s. It is a timed test, and the machine's load was
 near 200. The cause was not proved. Without TLS it passed. It passed one more run on commit c9a8ae9, at a load near 110, as did the 24 `modelled_*` cases.

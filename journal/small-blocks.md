@@ -71,6 +71,24 @@ and the index would hold every stem again. So each new byte of the separator let
 The model is compared with zstd whenever it does worse than zstd last did. At first one loss rested the model for four such blocks, which cost 3.6% on `eot`,
 where odd hosts come and go. Now the rest grows with the losses in a row.
 
+## Tails that pack badly
+
+At first a tail code had no fallback, and [a check](checking-the-new-form.md) found lines that took nine times their former disk.
+Now something *packs badly* if it takes more than 64 bytes plus two thirds of the text that LCPs leave. Each tail is held to that, once its column averages over 64 bytes a tail.
+After a bad one, the rest of a packet is text. A block is read back, and if it is bad as a whole, it holds all its lines as text under the general codec.
+Blocks could already mark a key that has no tail, so their layout is the same.
+
+| KB in `tests/test_unfit_model.py` | Replication: before, now | Mirror: before, now |
+|---|---|---|
+| One head, 2 KB in common, then a number | 3,157, **584** | 14,446, **800** |
+| Random bytes | 23,208, **18,813** | 23,524, **19,041** |
+
+On `nb` and on 100,000 lines each of `cdx` and `captures`, stored and wire bytes are the same to all printed digits. The machine was too busy to show a change in time.
+
+Two other ways were not built. A contest with zstd, as for heads, would unpack tails that fit well. Judging by a block's first line would let one odd line spoil the block.
+
+**What the rule misses.** Unfit tails that pack to under 64 bytes, or a little more, and tails that the code halves but zstd would shrink far more.
+
 ## Taking over in a merge
 
 An owner unpacks keys that an origin has parsed, and then parses them again. Commit 632dad4 keeps each key's fields beside its text, looks up only

@@ -26,7 +26,7 @@ Recovery files are counted as stored. Release 0.7.0 often packed them again to s
 
 - **The owner stores the origin's packed tails as they are.** That cuts its writing from 3.1 to 2.4 s a GB on `cdx`, and from 1.9 to 1.5 on `captures`.
 - **A model that has seen only whole keys packs their halves badly:** 0.287 N on `urls` and 0.158 on `cdx`. So a quarter of the sample is cut as on the wire. Files grow by 0.4% at most.
-- **The price.** A packed tail goes whole, even where the owner knows its start. Tails of random bytes grow a little. A tail code that has aged does not give way to zstd, as the word model does.
+- **The price.** A packed tail goes whole, even where the owner knows its start. After one that [packs badly](small-blocks.md#tails-that-pack-badly), the rest of the packet is text.
 
 ## Whole jobs
 
