@@ -25,16 +25,16 @@ void Code::prepare(size_t symbols) {
   }
 }
 
-void Tally::count(const Code& code, unsigned symbol) {
+void SymbolCounts::count(const Code& code, unsigned symbol) {
   ++counts_.try_emplace(&code, code.by_symbol.size()).first->second[symbol];
 }
 
-uint64_t Tally::total(const Code& code) const {
+uint64_t SymbolCounts::total(const Code& code) const {
   const auto found = counts_.find(&code);
   return found == counts_.end() ? 0 : std::reduce(found->second.begin(), found->second.end(), uint64_t{0});
 }
 
-void Tally::fit(Code& code) const {
+void SymbolCounts::fit(Code& code) const {
   const auto found = counts_.find(&code);
   if (found == counts_.end() || !code.lengths.empty()) return;
   // A symbol that was not seen counts as 1, which must weigh little even in a small sample.

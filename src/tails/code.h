@@ -35,7 +35,7 @@ struct Code {
 };
 
 // Training counts symbols by running the real encoder.
-class Tally {
+class SymbolCounts {
  public:
   void count(const Code& code, unsigned symbol);
   uint64_t total(const Code& code) const;
@@ -49,7 +49,7 @@ class Tally {
 // Writes up to 8 bytes past its end.
 class Writer {
  public:
-  Writer(char* out, Tally* tally) : start_(out), out_(out), tally_(tally) {}
+  Writer(char* out, SymbolCounts* tally) : start_(out), out_(out), tally_(tally) {}
 
   [[gnu::always_inline]] void put(uint64_t value, unsigned bits) {
     invariant(bits <= 56, "one write holds its bits");
@@ -81,7 +81,7 @@ class Writer {
   char* start_;
   text::BitWriter out_;
   size_t bits_ = 0;
-  Tally* tally_;
+  SymbolCounts* tally_;
 };
 
 // Past its end it reads padding, so a loop must ask `bits_left`.

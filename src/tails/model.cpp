@@ -25,7 +25,7 @@ void visit(auto& each, FieldCode& field) {
   each(field.lead, field.end, field.columns, field.next, field.next_code, field.words, field.forms);
   each(field.form_code, field.numbers, field.follows_digest, field.names);
 }
-void visit(auto& each, Model& model) {
+void visit(auto& each, TailModel& model) {
   each(model.fields, model.shapes, model.shape_code, model.spelling);
   each(model.urls.edits, model.urls.cases, model.urls.copies, model.urls.jumps);
   each(model.column.sizes, model.column.kept, model.column.added);
@@ -88,7 +88,7 @@ struct Loader {
   }
 
   ByteReader in;
-  size_t memory_bytes = sizeof(Model);
+  size_t memory_bytes = sizeof(TailModel);
 };
 
 struct CodeLister {
@@ -97,7 +97,7 @@ struct CodeLister {
   std::vector<Code*> codes;
 };
 
-void add_steps(Model& model, FieldCode& field) {
+void add_steps(TailModel& model, FieldCode& field) {
   const auto add = [&](Form::Kind kind, std::string_view text, uint8_t variant = 0, uint8_t size = 0) {
     require(model.steps.size() < UINT16_MAX);
     model.steps.push_back({static_cast<uint32_t>(model.texts.size()),
@@ -119,7 +119,7 @@ void add_steps(Model& model, FieldCode& field) {
 
 }  // namespace
 
-void Model::prepare_fields() {
+void TailModel::prepare_fields() {
   require(fields.size() > kRest && fields.size() <= kMostFields &&
           fields[kStart].end != FieldCode::kAtEndOfLine);
   require(fields[kRest].end == FieldCode::kAtEndOfLine && fields[kRest].lead.size() == 0 &&
@@ -144,7 +144,7 @@ void Model::prepare_fields() {
   spelling.prepare();
 }
 
-void Model::prepare_shapes() {
+void TailModel::prepare_shapes() {
   require(shapes.size() <= kMostShapes);
   shape_index = WordIndex(shapes);
   shape_code.prepare(1 + shapes.size());
@@ -171,13 +171,13 @@ void Model::prepare_shapes() {
   texts.append(kPaddingBytes, '\0');
 }
 
-std::vector<Code*> Model::codes() {
+std::vector<Code*> TailModel::codes() {
   Walk<CodeLister> walk;
   walk(*this);
   return walk.leaves.codes;
 }
 
-std::string Model::store() {
+std::string TailModel::store() {
   Walk<Storer> walk;
   walk(*this);
   const std::string& plain = walk.leaves.out;
@@ -189,12 +189,12 @@ std::string Model::store() {
   return stored;
 }
 
-Model Model::load(std::string_view stored) {
+TailModel TailModel::load(std::string_view stored) {
   const uint64_t size = ZSTD_getFrameContentSize(stored.data(), stored.size());
   require(size <= kMostPlainBytes);
   std::string plain(size, '\0');
   require(ZSTD_decompress(plain.data(), size, stored.data(), stored.size()) == size);
-  Model model;
+  TailModel model;
   Walk<Loader> walk{{ByteReader(plain)}};
   walk(model);
   require(walk.leaves.in.done());

@@ -56,7 +56,7 @@ struct FieldCode {
 
 // A field in one of its forms. All of a model's steps are numbered.
 struct Step {
-  uint32_t text_at;  // the fixed text before the value, in `Model::texts`
+  uint32_t text_at;  // the fixed text before the value, in `TailModel::texts`
   uint16_t text_bytes;
   uint8_t field;
   Form::Kind kind;
@@ -78,9 +78,9 @@ struct ColumnCodes {
   Code added;
 };
 
-struct Model {
+struct TailModel {
   // All three throw kCorrupt.
-  static Model load(std::string_view stored);
+  static TailModel load(std::string_view stored);
   void prepare_fields();
   void prepare_shapes();
   std::string store();
@@ -139,10 +139,11 @@ struct Head {
 };
 
 // For training: counts the symbols of a tail, and returns its shape.
-std::string tally_tail(const Model& model, Padded key, size_t head_bytes, Tally& tally, ByteBuffer& out);
+std::string tally_tail(const TailModel& model, Padded key, size_t head_bytes, SymbolCounts& tally,
+                       ByteBuffer& out);
 // Counts the symbols of a shape, as if it had no code.
-void tally_shape(const Model& model, std::string_view shape, Tally& tally);
-void pack_tail(const Model& model, Padded key, size_t head_bytes, ByteBuffer& out);
-void unpack_key(const Model& model, Padded head, const Pieces& pieces, ByteBuffer& out);
+void tally_shape(const TailModel& model, std::string_view shape, SymbolCounts& tally);
+void pack_tail(const TailModel& model, Padded key, size_t head_bytes, ByteBuffer& out);
+void unpack_key(const TailModel& model, Padded head, const Pieces& pieces, ByteBuffer& out);
 
 }  // namespace prefixsort::tails

@@ -245,7 +245,7 @@ Stems find_stems(std::span<const NameSample> samples, bool has_serials, size_t m
 // Names that fit nothing will have other letters than these, but as many digits.
 void fit_spelling(std::span<const NameSample> samples, Spelling& spelling) {
   spelling.prepare();
-  Tally tally;
+  SymbolCounts tally;
   for (unsigned byte = '!'; byte <= '~'; ++byte) tally.count(spelling.bytes, byte);
   for (const uint8_t byte : std::string_view("abcdefghijklmnopqrstuvwxyz-_./"))
     tally.count(spelling.bytes, byte);

@@ -16,7 +16,7 @@ constexpr size_t kMostShapeBytes = ((1 + 2 * kMostShapeSteps) * Code::kMostBits 
 constexpr size_t kFullBytes =
     kMostShortBytes - kMostShapeBytes - ((Code::kMostBits + Template::kMostBits + 7) / 8);
 
-Writer put_steps(const Model& model, std::string_view shape, Writer out) {
+Writer put_steps(const TailModel& model, std::string_view shape, Writer out) {
   const FieldCode* last = &model.fields[kStart];
   for (size_t at = 0; at < shape.size(); at += 2) {
     uint16_t step = 0;
@@ -41,7 +41,8 @@ class Packer {
   // Text is written straight to `out`, far enough on for all that comes before it.
   static constexpr size_t kTextStart = (kShortPieces.size() * (1 + kMostShortBytes)) + kStride;
 
-  [[gnu::always_inline]] Packer(const Model& model, Padded head, Tally* tally, Rooms& rooms, char* out)
+  [[gnu::always_inline]] Packer(const TailModel& model, Padded head, SymbolCounts* tally, Rooms& rooms,
+                                char* out)
       : model_(model),
         head_(head),
         tally_(tally),
@@ -139,17 +140,17 @@ class Packer {
     return 0;
   }
 
-  const Model& model_;
+  const TailModel& model_;
   Head head_;
-  Tally* tally_;
+  SymbolCounts* tally_;
   Rooms& rooms_;
   char* out_;
   char* digests_end_;
   Writer names_, numbers_, text_;
 };
 
-[[gnu::always_inline]] inline Padded pack_with(const Model& model, Padded key, size_t head_bytes,
-                                               Tally* tally, Rooms& rooms, ByteBuffer& out) {
+[[gnu::always_inline]] inline Padded pack_with(const TailModel& model, Padded key, size_t head_bytes,
+                                               SymbolCounts* tally, Rooms& rooms, ByteBuffer& out) {
   constexpr size_t kMostBytesPerByte = 8;  // where every edit and every case has the longest code
   char* const room =
       out.extend(Packer::kTextStart + (kMostBytesPerByte * (key.size() - head_bytes + kMostShapeSteps)));
@@ -159,7 +160,7 @@ class Packer {
   return shape;
 }
 
-[[gnu::always_inline]] inline void pack_inlined(const Model& model, Padded key, size_t head_bytes,
+[[gnu::always_inline]] inline void pack_inlined(const TailModel& model, Padded key, size_t head_bytes,
                                                 ByteBuffer& out) {
   Rooms rooms;
   pack_with(model, key, head_bytes, nullptr, rooms, out);
@@ -167,17 +168,18 @@ class Packer {
 
 }  // namespace
 
-std::string tally_tail(const Model& model, Padded key, size_t head_bytes, Tally& tally, ByteBuffer& out) {
+std::string tally_tail(const TailModel& model, Padded key, size_t head_bytes, SymbolCounts& tally,
+                       ByteBuffer& out) {
   Rooms rooms;
   return std::string(pack_with(model, key, head_bytes, &tally, rooms, out));
 }
 
-void tally_shape(const Model& model, std::string_view shape, Tally& tally) {
+void tally_shape(const TailModel& model, std::string_view shape, SymbolCounts& tally) {
   Rooms::Room room;
   put_steps(model, shape, Writer(room.data(), &tally));
 }
 
-void pack_tail(const Model& model, Padded key, size_t head_bytes, ByteBuffer& out) {
+void pack_tail(const TailModel& model, Padded key, size_t head_bytes, ByteBuffer& out) {
   run_fastest<pack_inlined>(model, key, head_bytes, out);
 }
 

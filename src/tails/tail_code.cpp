@@ -5,7 +5,7 @@
 namespace prefixsort {
 
 TailCode::TailCode(std::string_view stored)
-    : model_(std::make_shared<tails::Model>(tails::Model::load(stored))) {}
+    : model_(std::make_shared<tails::TailModel>(tails::TailModel::load(stored))) {}
 
 size_t TailCode::memory_bytes() const { return model_->memory_bytes; }
 

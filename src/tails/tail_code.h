@@ -20,7 +20,7 @@
 namespace prefixsort {
 
 namespace tails {
-struct Model;
+struct TailModel;
 }
 
 // The text itself if it is padded, or else a copy in `room`.
@@ -52,10 +52,10 @@ class TailCode {
   // Appends the whole key. Neither argument may lie in `out`. Safe on any bytes; may throw kCorrupt.
   void unpack(Padded head, Padded packed, ByteBuffer& out) const;
 
-  const tails::Model& model() const { return *model_; }
+  const tails::TailModel& model() const { return *model_; }
 
  private:
-  std::shared_ptr<const tails::Model> model_;
+  std::shared_ptr<const tails::TailModel> model_;
 };
 
 }  // namespace prefixsort

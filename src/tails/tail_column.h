@@ -15,7 +15,8 @@ class TailColumnWriter {
  public:
   explicit TailColumnWriter(const TailCode& code) : model_(&code.model()) {}
   // For training.
-  TailColumnWriter(const tails::Model& model, tails::Tally& tally) : model_(&model), tally_(&tally) {}
+  TailColumnWriter(const tails::TailModel& model, tails::SymbolCounts& tally)
+      : model_(&model), tally_(&tally) {}
 
   // Takes what `TailCode::pack` or `TailColumnReader::get` made with the same code. Throws kCorrupt.
   void add(Padded packed);
@@ -37,8 +38,8 @@ class TailColumnWriter {
   unsigned add_whole(Padded piece, Row& row);
   unsigned add_text(Padded piece, Row& row);
 
-  const tails::Model* model_;
-  tails::Tally* tally_ = nullptr;
+  const tails::TailModel* model_;
+  tails::SymbolCounts* tally_ = nullptr;
   std::vector<Row> rows_;
   ByteBuffer bytes_;
   ByteBuffer last_text_;
@@ -58,7 +59,7 @@ class TailColumnReader {
   void unpack(size_t index, Padded head, ByteBuffer& out) const;
 
  private:
-  const tails::Model* model_;
+  const tails::TailModel* model_;
   std::vector<tails::Pieces> rows_;
   ByteBuffer texts_;
   tails::Code states_;

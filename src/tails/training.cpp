@@ -230,10 +230,10 @@ bool follows_digest(std::span<const Value> values) {
 }
 
 // Returns whether the tails are worth it: spelled text takes twice the bits that a text model would need.
-bool fit_codes(Model& model, std::span<const Line> lines, size_t most_shapes) {
+bool fit_codes(TailModel& model, std::span<const Line> lines, size_t most_shapes) {
   model.prepare_fields();
   model.prepare_shapes();
-  Tally values;
+  SymbolCounts values;
   Counts<std::string> shapes;
   ByteBuffer packed;
   for (const Line& line : lines) {
@@ -251,7 +251,7 @@ bool fit_codes(Model& model, std::span<const Line> lines, size_t most_shapes) {
 
   for (const std::string& shape : commonest(shapes, most_shapes, 2)) model.shapes.emplace_back(shape);
   model.prepare_shapes();
-  Tally choices;
+  SymbolCounts choices;
   for (const auto& [shape, count] : shapes) {
     const std::optional<uint32_t> known = model.shape_index.find(model.shapes, Word(shape).view());
     for (size_t i = 0; i < count; ++i) {
@@ -261,7 +261,7 @@ bool fit_codes(Model& model, std::span<const Line> lines, size_t most_shapes) {
   }
   for (Code* code : model.codes()) choices.fit(*code);
 
-  Tally sizes;
+  SymbolCounts sizes;
   TailColumnWriter writer(model, sizes);
   for (const Line& line : lines) {
     packed.clear();
@@ -279,7 +279,7 @@ std::string train_model(std::span<Line> lines, size_t most_bytes) {
   for (size_t aim = std::min(most_bytes, kMostModelBytes); aim >= 256; aim = aim * 2 / 3) {
     std::vector<SeenField> fields = find_fields(lines, std::clamp<size_t>(aim / 48, 16, kMostFields));
     for (SeenField& one : fields) choose_forms(one.field, one.values, aim);
-    Model model;
+    TailModel model;
     for (SeenField& one : fields) {
       one.field.follows_digest = follows_digest(one.values);
       model.fields.push_back(std::move(one.field));

@@ -10,7 +10,8 @@ namespace {
 static_assert(kMostUrlBytes >= 8 * kMostShortBytes, "a name fits the room of a URL");
 
 // For a shape that has no code.
-std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step, kMostShapeSteps>& steps) {
+std::span<const Step> take_steps(const TailModel& model, Reader& in,
+                                 std::array<Step, kMostShapeSteps>& steps) {
   size_t count = 0;
   for (const FieldCode* field = &model.fields[kStart]; field->end != FieldCode::kAtEndOfLine;) {
     require(count < steps.size());
@@ -20,8 +21,8 @@ std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step
   return {steps.data(), count};
 }
 
-[[gnu::always_inline]] inline void unpack_inlined(const Model& model, Padded head_text, const Pieces& pieces,
-                                                  ByteBuffer& key) {
+[[gnu::always_inline]] inline void unpack_inlined(const TailModel& model, Padded head_text,
+                                                  const Pieces& pieces, ByteBuffer& key) {
   const Head head(head_text);
   Padded digests = pieces[kDigests];
   Reader names(pieces[kNames]);
@@ -80,7 +81,7 @@ std::span<const Step> take_steps(const Model& model, Reader& in, std::array<Step
 
 }  // namespace
 
-void unpack_key(const Model& model, Padded head, const Pieces& pieces, ByteBuffer& out) {
+void unpack_key(const TailModel& model, Padded head, const Pieces& pieces, ByteBuffer& out) {
   run_fastest<unpack_inlined>(model, head, pieces, out);
 }
 
