@@ -40,6 +40,13 @@ def test_copies_are_alike_and_small_unless_cpu_is_to_be_spared(make_cluster):
     assert cluster.run("cat", "t").stdout == run("sort", *cluster.inputs.glob("keys*")).stdout
 
 
+def test_a_copy_of_urls_takes_a_fifth_of_their_bytes(make_cluster):
+    cluster = make_cluster(nodes=8)
+    run("gen", "urls", "--size", "200M", "--shards", "8", "--dir", cluster.inputs)
+    job = mirror(cluster, "submit", "t", "--shared", cluster.inputs / "keys*")
+    assert 0 < sum(max(map(len, both)) for both in segments(cluster, job)) / (200 << 20) < 0.2
+
+
 @pytest.mark.parametrize("first_size", ["1K", "4M"])
 def test_a_table_that_began_tiny_or_with_other_keys_gets_a_good_model(make_cluster, first_size):
     cluster = make_cluster(nodes=4)

@@ -1,9 +1,11 @@
 """What each release has stored must open whole in today's code."""
 
+import contextlib
 import glob
 import json
 import shutil
 import tarfile
+from pathlib import Path
 
 import pytest
 from cluster_fixture import wait_until
@@ -128,6 +130,24 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     new_chunks = set(glob.glob(f"{cluster.folder}/*/data/*/chunk-*")) - chunks
     assert bool(new_chunks) != (release in READ_ALIKE)
     assert not glob.glob(f"{cluster.folder}/*/data/*/damaged-*")  # pathlib's fails if a folder goes meanwhile
+
+
+def test_an_old_table_takes_the_new_form_as_it_is_rewritten(cluster):
+    restore(cluster, ARCHIVES / "0.7.0.tar.xz", None)
+    old = keys_of(NIGHTS[5])
+    added = [key + b"/more" for key in old]
+    cluster.run("merge", "nightly", "--keep", 1, stdin=as_lines(added))
+    jobs = [job["job"] for job in cluster.json("job", "list", "--json")["jobs"] if job["table"] == "nightly"]
+
+    def is_new():
+        globs = [f"{cluster.folder}/*/data/{job}/{kind}-*" for job in jobs for kind in ("segment", "layer")]
+        with contextlib.suppress(FileNotFoundError):
+            ends = {Path(path).read_bytes()[-8:] for pattern in globs for path in glob.glob(pattern)}
+            return ends == {b"\5\0\0\0PSKF"}
+
+    wait_until(is_new, "the rewrite")
+    assert read(cluster, "nightly") == sorted(old + added)
+    cluster.run("verify", "nightly")
 
 
 @pytest.mark.parametrize("release", WITH_TAKEDOWNS)
