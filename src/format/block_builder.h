@@ -56,7 +56,7 @@ class BlockBuilder {
   // Even a block's first key is stored without its first `entry.lcp` bytes, which the reader takes from a
   // *base*: any text that starts with them, such as the key before, a separator or a range's lower bound.
   // With an LCP of 0 there, the block needs no base.
-  // `packed_tail` is from a BlockIterator with the same model. With it, the key may be just the head.
+  // `packed_tail` is from a BlockIterator with the same model.
   template <typename Text = std::string_view>
   [[gnu::always_inline]] void add(const Entry& entry, Padded packed_tail = {}) {
     invariant(!ends_before(entry), "a full block takes no more entries");
