@@ -75,3 +75,8 @@ In `leader-restart-accepts-crlf-list` only the wait changed: the kill still come
 
 A keeper runs a bundle once it has accepted it, a moment before most have. It has passed the checks, and most keepers have granted its claim. An `add` without a quorum is run by the nodes that answer,
 and gives way to any agreed change. The nodes of `cluster up` share one folder, and still run its files.
+
+Two cases stay open. These ways to fix them come from reading, and neither was built:
+
+- `old-folder-after-upgrade`: `choose_first` lets any unknown token win, and earlier releases listed no ended ones. An unknown token should win only with proof: a later bundle, or a new identity that `cluster init` writes. Restoring an earlier release's backup must still work.
+- `local-memory-lowered-while-stopped`: local nodes should remember their bundle too, and `cluster up` should propose an edited file with the checks of `sync`.
