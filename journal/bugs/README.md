@@ -316,6 +316,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](../what-the-fi
 - [A brief mapped write commits as a blend](short-mapping-commits-blend.md)
 - [A short pause of two nodes failed a `load` that was wholly stored](short-pause-fails-stored-load.md)
 - [A short pause of two nodes fails an upload that is wholly stored](short-pause-fails-stored-upload.md)
+- [A crawling machine earned more time by its own slow answer](slow-answer-earns-witness-more-time.md)
 - [Readers behind one slow link slow the whole cluster](slow-readers-block-lookups.md)
 - [Slow small downloads refuse look-ups](slow-small-downloads-refuse-lookups.md)
 - [One crawling mount holds up the listing of busy input](slow-witness-holds-up-busy-job.md)

@@ -40,7 +40,8 @@ void SharedSurvey::choose_witnesses() {
 // What hangs on a node may be another job's mount, so each call gets a moment.
 bool SharedSurvey::is_awaited(const Witness& witness) const {
   if (!witness.asked_ms || !job_.world.up(witness.node)) return false;
-  const int64_t late_ms = job_.now_ms() - *witness.asked_ms - (kSlowness * longest_ms_);
+  const int64_t others_ms = &witness == slowest_ ? longest_of_rest_ms_ : longest_ms_;
+  const int64_t late_ms = job_.now_ms() - *witness.asked_ms - (kSlowness * others_ms);
   if (!is_usable(witness.node)) return late_ms < HangWatch::kFirstLimitMs / 10;
   return views_ < 2 || late_ms < HangWatch::kFirstLimitMs;
 }
@@ -99,7 +100,12 @@ void SharedSurvey::take(Witness& witness, const pb::ListInput& asked, unsigned r
     witness.error = reply.error->fault() == Fault::kUnreachable ? "" : reply.error->what();
     return;
   }
-  longest_ms_ = std::max(longest_ms_, took_ms);
+  if (&witness != slowest_)
+    longest_of_rest_ms_ = std::max(longest_of_rest_ms_, std::min(took_ms, longest_ms_));
+  if (took_ms > longest_ms_) {
+    longest_ms_ = took_ms;
+    slowest_ = &witness;
+  }
   auto listed = parse<pb::ListedInput>(reply.body);
   if (asked.has_check()) {
     if (round == round_) witness.verdict = listed.verdict();

@@ -53,6 +53,9 @@ class SharedSurvey {
   unsigned round_ = 0;
   int64_t next_round_ms_ = 0;
   int64_t longest_ms_ = 0;  // of the calls that were answered
+  // A crawling machine must not earn more time by its own slow answers.
+  const Witness* slowest_ = nullptr;
+  int64_t longest_of_rest_ms_ = 0;
   unsigned views_ = 0;
 };
 

@@ -14,7 +14,7 @@ from cases.rig.inputs import write
 from cases.rig.local import LocalCluster
 
 
-def show(control):
+def show(control, spurt=False):
     shared = Path(ROOT, "data", "shared")
     for number in range(10_000):
         write(shared / f"old{number}", [b"old %d\n" % number])
@@ -25,7 +25,10 @@ def show(control):
         c.restart_gently("n3", [(mount.place, shared)])
 
     def crawl():
+        spurt_at = time.monotonic() + 15
         while True:
+            while spurt and time.monotonic() > spurt_at and not any(c.dir("n3").glob("lists/*/3")):
+                time.sleep(0.001)
             mount.hang()
             time.sleep(0.5)
             mount.resume()

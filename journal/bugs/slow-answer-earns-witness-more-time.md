@@ -1,0 +1,7 @@
+# A crawling machine earned more time by its own slow answer
+
+A machine is passed over in a listing once it takes 20 s more than eight times the longest answer. That included its own. So one that finished its walk just within the limit
+had three minutes for its next check, and the job waited. `slow-witness-holds-up-busy-job` met this once under load, and not in 24 runs without.
+
+The limit now comes from the other machines' answers. `slow-answer-earns-witness-more-time` forces the timing: it failed three times of three before, and now commits in 40 s.
+Two crawling machines can still lend each other time.
