@@ -61,6 +61,21 @@ Medians (ranges) of three. That commit also has the stored list of input and the
 Disk includes kept hashes. The mirror's CPU fell to about a third, but work moved to before the commit, which is the figure that counts. This step alone makes it worse.
 The origin's passes, which runs in wire form would remove, and the wait for the slowest sort are untouched.
 
+Commit 452717d was timed likewise, on URLs. The nights had seed 9202 and 100 Mbit/s; the merges are from `bench.small_merges` on 3.2 GB, and the reads from `bench.read_bench` on 1 GiB.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| First night, s | 5.62 (5.57-5.66) | **6.16** (5.97-6.40) |
+| Appended night of 2%, s | 1.62 (1.58-1.77) | **2.11** (1.91-2.17) |
+| Rewritten night, s | 2.71 (2.68-2.72) | **3.14** (2.98-3.35) |
+| Merge of one line, s | 0.62 (0.60-0.70) | 0.26 (0.26-0.27) |
+| MB that it reads | 1,414 | 0.6 (0.6-2.9), but 907 straight after the first night |
+| Merge of 0.3%, µs of CPU a key | 58 (56-59) | 44 (43-44) |
+| `cat` to a file on one core, MB/s | 667 (641-697) | **524** (451-528) |
+| Median HTTP look-up, ms | 1.10 (0.96-1.61) | 1.11 (0.93-1.30) |
+
+A night that changes over 1% of a range still scans it, and no copy has the quick form any more. That is the likely cause of the slower later nights, which were not profiled.
+
 Before the word model was kept for heads, the two prototypes' codes were run on 200 MB dealt to 16 origins. On `urls` they sent 0.284 and 0.264 N, against its 0.233,
 and were no quicker. On real URLs the Huffman words sent 0.133 N, against 0.089.
 

@@ -51,6 +51,8 @@ So the default is two a core, and at most one for each free GB beyond 8. Under t
 
 That makes 17.5 minutes, and about 450 minutes of CPU, which is 14 on each core. Only compilers and linters run at idle priority, since a starved test may miss a time limit.
 
+A fresh clone of 452717d then took 18.1 minutes with no compiler cache, on a machine that had the packages already.
+
 ## The case that gave up
 
 `leader-restart-accepts-crlf-list` once saw only 45 of 50 ranges updated after 100 s. That recurred in 2 of 90 runs. The guesses were a job that waited for bytes, or ranges
