@@ -1,7 +1,6 @@
-#!/usr/bin/python3
 """Times `prefixsort sort` beside DuckDB and GNU sort, alternately, file to file, and checks every answer.
 
-Each INPUT is a file or a folder of files. DuckDB reads lines as UTF-8 text, so give it no binary keys.
+Run it as `python3 -m bench.sort_bench INPUT...`. Each INPUT is a file or a folder of files, of UTF-8 text.
 """
 
 import argparse
@@ -13,22 +12,9 @@ import tempfile
 import time
 from pathlib import Path
 
+from bench.rig.duckdb import duckdb_command
+
 PROGRAM = Path(__file__).resolve().parent.parent / "build/prefixsort"
-
-
-def quoted(path: Path) -> str:
-    return "'" + str(path).replace("'", "''") + "'"
-
-
-def duckdb_command(files: list[Path], output: Path, options: argparse.Namespace) -> list[str]:
-    plain = "delim = e'\\x01', quote = '', escape = '', header = false"
-    source = f"read_csv([{', '.join(map(quoted, files))}], {plain}, columns = {{'key': 'VARCHAR'}})"
-    script = (
-        f"SET threads = {options.threads}; SET memory_limit = '{options.memory_mib}MiB';"
-        f"SET temp_directory = {quoted(output.parent / 'duckdb')};"
-        f"COPY (SELECT key FROM {source} ORDER BY key) TO {quoted(output)} ({plain.replace(' =', '')})"
-    )
-    return [options.duckdb, "-c", script]
 
 
 def commands(files: list[Path], output: Path, options: argparse.Namespace) -> dict[str, list[str]]:
@@ -37,7 +23,7 @@ def commands(files: list[Path], output: Path, options: argparse.Namespace) -> di
     return {
         "GNU sort": ["sort", *flags],
         "prefixsort": [str(PROGRAM), "sort", *flags],
-        "DuckDB": duckdb_command(files, output, options),
+        "DuckDB": duckdb_command(options.duckdb, files, output, options.threads, options.memory_mib),
     }
 
 

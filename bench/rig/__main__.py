@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
+from .duckdb import DuckDb
 from .nights import NightlyInput, generated_nights, stored_nights
 from .options import parse_options
 from .printing import link_seconds, print_medians, print_reads, print_trial, print_workload
@@ -71,7 +72,9 @@ def _take_turns(
     options: argparse.Namespace, testbed: Testbed | None, workload: Workload, work: Path
 ) -> Generator[Trial | tuple[str, dict[str, Reads]], None, None]:
     """Each run of the product gets a fresh cluster. Spark stays up between its runs, to stay warm."""
-    choices = ProductOptions(options.nodes, options.memory, options.mirror, options.optimize)
+    choices = ProductOptions(
+        options.nodes, options.memory, options.mirror, options.optimize, options.cores_each
+    )
     with contextlib.ExitStack() as stack:
         spark = None
         if options.spark and testbed:
@@ -93,6 +96,10 @@ def _take_turns(
             if spark:
                 yield run_trial(spark, testbed, workload)
                 spark.discard()
+            if options.duckdb:
+                cores = {first + step for first in options.cores for step in range(options.cores_each)}
+                with _scratch(work, "duckdb", None) as folder:
+                    yield run_trial(DuckDb(options.duckdb, cores, workload, folder), None, workload)
 
 
 def _benchmark(options: argparse.Namespace) -> None:
@@ -100,7 +107,9 @@ def _benchmark(options: argparse.Namespace) -> None:
         work = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="psbench-", dir=options.disk)))
         workload = _prepare_input(options, work)
         links = Links(options.mbit, options.uplink_mbit, options.round_trip_ms, options.congestion)
-        testbed = None if options.loopback else stack.enter_context(build_testbed(options.cores, links, work))
+        testbed = None
+        if not options.loopback:
+            testbed = stack.enter_context(build_testbed(options.cores, links, work, options.cores_each))
         floor_s = link_seconds(workload.floor_bytes, testbed)
         print_workload(workload, floor_s)
         trials, reads = [], []

@@ -60,7 +60,8 @@ def _add_input(parser: argparse.ArgumentParser) -> None:
 def _add_testbed(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("nodes and links").add_argument
     add("--nodes", type=int, default=16)
-    add("--cores", type=_cores, metavar="A-B", help="dealt to the nodes, one each (default: the last ones)")
+    add("--cores", type=_cores, metavar="A-B", help="dealt to the nodes in turn (default: the last ones)")
+    add("--cores-each", type=int, default=1, metavar="COUNT", help="a node's cores and threads (%(default)s)")
     add("--mbit", type=float, default=100, help="each node's link, each way; 0 is uncapped (%(default)s)")
     add("--uplink-mbit", type=float, default=0, help="two switches with half the nodes each share this link")
     add("--round-trip-ms", type=float, default=0, help="needs vde-switch and vde-wirefilter")
@@ -72,7 +73,7 @@ def _add_testbed(parser: argparse.ArgumentParser) -> None:
 def _add_contenders(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("contenders").add_argument
     add("--binary", type=_path, action="append", metavar="PATH", help="repeat it to compare builds")
-    add("--memory", default="1G", help="a node's (%(default)s)")
+    add("--memory", help="a node's (default: 1G a core)")
     add("--mirror", default="after-commit", choices=["after-commit", "before-commit", "never"])
     add("--optimize", default="bytes", choices=["bytes", "cpu"])
     add(
@@ -81,6 +82,7 @@ def _add_contenders(parser: argparse.ArgumentParser) -> None:
         metavar="BIN",
         help="run Spark too, from a conda bin folder with pyspark, javac",
     )
+    add("--duckdb", type=_path, metavar="PROGRAM", help="run DuckDB too, as one process on all nodes' cores")
     add("--spark-only", action="store_true")
     add("--spark-conf", type=_setting, action="append", default=[], metavar="KEY=VALUE")
 
@@ -98,8 +100,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--json", type=Path, metavar="FILE", help="write every figure here too")
     parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the nodes' logs here")
     options = parser.parse_args()
-    if options.nodes < 3 or options.repeats < 1:
-        parser.error("--nodes must be 3 or more, and --repeats 1 or more")
+    if options.nodes < 3 or min(options.repeats, options.cores_each) < 1:
+        parser.error("--nodes must be 3 or more, and --repeats and --cores-each 1 or more")
     if options.spark_only and not options.spark:
         parser.error("--spark-only needs --spark")
     if options.spark and options.gzip:
@@ -110,7 +112,11 @@ def parse_options() -> argparse.Namespace:
         parser.error("network namespaces need root: use sudo, or --loopback")
     if not all((BUILD / tool).exists() for tool in ("floor_bytes", "key_summary")):
         parser.error("run `make tools` first")
-    cores = options.cores or sorted(os.sched_getaffinity(0))[-options.nodes :]
-    options.cores = [cores[node % len(cores)] for node in range(options.nodes)]
+    cores = options.cores or sorted(os.sched_getaffinity(0))[-options.nodes * options.cores_each :]
+    firsts = cores[: len(cores) // options.cores_each * options.cores_each : options.cores_each]
+    if not firsts:
+        parser.error(f"--cores-each is more than the {len(cores)} cores at hand")
+    options.cores = [firsts[node % len(firsts)] for node in range(options.nodes)]
+    options.memory = options.memory or f"{options.cores_each}G"
     options.binary = options.binary or [BUILD / "prefixsort"]
     return options

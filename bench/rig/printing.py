@@ -37,6 +37,8 @@ def _print_counters(trial: Trial, workload: Workload) -> None:
     total = sum(counters.values())
     sort_over_d = counters["sort"] / max(trial.report["distinguishing_prefix_sum"], 1)
     over_floor = f", {total / workload.floor_bytes:.3f} x the floor" if trial.night == 1 else ""
+    phases = {name: trial.report["phases"].get(name) for name in ("sorted", "planned")}
+    print("  " + ", ".join(f"{name} at {at_s:.2f} s" for name, at_s in phases.items() if at_s is not None))
     print(f"  to commit: {_bytes(total, trial.input_bytes)} in all{over_floor}")
     print("    " + ", ".join(f"{name} {count / 1e6:,.1f} MB" for name, count in counters.items()))
     print(f"    sort = {sort_over_d:.3f} D; the bound is {trial.report['sort_bound']:,} B")
@@ -55,9 +57,12 @@ def print_trial(trial: Trial, workload: Workload) -> None:
             f"  TCP payload by the kernel: {_bytes(trial.kernel_bytes, trial.input_bytes)}, "
             f"with {trial.retransmitted_segments:,} segments sent again"
         )
+    if trial.timeline.first_keys_s:
+        print(f"  the first keys moved at {trial.timeline.first_keys_s:.2f} s")
     if trial.timeline.sent_mbit:
-        print("  Mbit/s sent a node, each second:", *(f"{mbit:.0f}" for mbit in trial.timeline.sent_mbit))
-        print("  percent of its core, each second:", *trial.timeline.own_percent)
+        each = f"each {trial.timeline.step_s} s:"
+        print("  Mbit/s sent a node,", each, *(f"{mbit:.0f}" for mbit in trial.timeline.sent_mbit))
+        print("  percent of its cores,", each, *trial.timeline.own_percent)
         used = statistics.mean(trial.timeline.own_percent) + statistics.mean(trial.timeline.idle_percent)
         print(f"  used on these cores by other processes and the kernel: {max(0, 100 - used):.0f}%")
 

@@ -25,6 +25,7 @@ class ProductOptions:
     memory: str
     mirror: str
     optimize: str
+    threads: int = 1
 
 
 @dataclass
@@ -108,7 +109,8 @@ class Product:
 @contextlib.contextmanager
 def start_product(product: Product) -> Iterator[Product]:
     work = product.work
-    shared: list[str | Path] = ["--dir", work, "--memory", product.options.memory, "--threads", "1"]
+    shared: list[str | Path] = ["--dir", work, "--memory", product.options.memory]
+    shared += ["--threads", str(product.options.threads)]
     shared += ["--input-root", product.workload.source, "--input-root", product.workload.folder]
     with contextlib.ExitStack() as stack:
         if product.testbed:

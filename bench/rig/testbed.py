@@ -38,11 +38,11 @@ class Links:
 class Host:
     namespace: str
     address: str
-    core: int | None = None
+    cores: range = range(0)  # none means any
 
     def wrap(self, command: Command) -> Command:
         """The command, run on this host."""
-        pin = [] if self.core is None else ["taskset", "-c", str(self.core)]
+        pin = ["taskset", "-c", ",".join(map(str, self.cores))] if self.cores else []
         return ["ip", "netns", "exec", self.namespace, *pin, *command]
 
     def pids(self) -> list[int]:
@@ -152,8 +152,8 @@ def _delay(client: Host, index: int, switch: str, delay_ms: float, work: Path) -
 
 
 @contextlib.contextmanager
-def build_testbed(cores: list[int], links: Links, work: Path) -> Iterator[Testbed]:
-    """One node for each entry of `cores`."""
+def build_testbed(cores: list[int], links: Links, work: Path, cores_each: int = 1) -> Iterator[Testbed]:
+    """One node for each entry of `cores`, which is its first core."""
     name = f"psbench-{uuid.uuid4().hex[:8]}"
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(_namespace(Host(name, CLIENT_ADDRESS)))
@@ -161,7 +161,8 @@ def build_testbed(cores: list[int], links: Links, work: Path) -> Iterator[Testbe
         nodes = []
         for index, core in enumerate(cores):
             address = f"10.201.{index // 200}.{index % 200 + 10}"
-            nodes.append(stack.enter_context(_namespace(Host(f"{name}-{index}", address, core))))
+            host = Host(f"{name}-{index}", address, range(core, core + cores_each))
+            nodes.append(stack.enter_context(_namespace(host)))
             switch = "switch1" if links.uplink_mbit > 0 and 2 * index >= len(cores) else "switch0"
             _plug_in(client, nodes[-1], index, switch, links)
             if links.round_trip_ms > 0:

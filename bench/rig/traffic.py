@@ -10,10 +10,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .shell import run
+from .shell import background, run
 from .testbed import CLIENT_ADDRESS, Testbed
 
-SAMPLE_S = 1.0
+SAMPLE_S = 0.05
+# Handshakes, samples, the plan and the model come to less than this for each node.
+BYTES_BEFORE_KEYS = 1 << 20
 IP_HEADER_BYTES = 20
 TCP_HEADER_WORDS = range(5, 16)
 
@@ -51,10 +53,12 @@ def retransmitted_segments(testbed: Testbed) -> int:
 
 @dataclass
 class Timeline:
-    """One entry a second, each the mean over the nodes."""
+    """One entry a step, each the mean over the nodes."""
 
+    step_s: float = 1
+    first_keys_s: float | None = None  # when keys began to cross the links
     sent_mbit: list[float] = field(default_factory=list)
-    own_percent: list[float] = field(default_factory=list)  # of its core, used by the node's processes
+    own_percent: list[float] = field(default_factory=list)  # of its cores, used by the node's processes
     idle_percent: list[float] = field(default_factory=list)  # the rest went to others, which spoils a run
 
 
@@ -78,13 +82,28 @@ def cpu_seconds(pids: list[int]) -> float:
     return sum(map(_process_ticks, pids)) / os.sysconf("SC_CLK_TCK")
 
 
-def _sample(testbed: Testbed, pids: list[int]) -> _Sample:
+def _sample(testbed: Testbed, pids: list[int], switch_pid: int) -> _Sample:
     now = time.monotonic()
-    devices = json.loads(run(["ip", "-n", testbed.client.namespace, "-j", "-s", "link"]))
-    sent = sum(device["stats64"]["rx"]["bytes"] for device in devices if device["ifname"].startswith("port"))
+    devices = (line.split() for line in Path(f"/proc/{switch_pid}/net/dev").read_text().splitlines())
+    sent = sum(int(device[1]) for device in devices if device[0].startswith("port"))
     cores = {line.split()[0]: line.split() for line in Path("/proc/stat").read_text().splitlines()}
-    idle_ticks = sum(int(ticks) for node in testbed.nodes for ticks in cores[f"cpu{node.core}"][4:6])
+    own = [cores[f"cpu{core}"] for node in testbed.nodes for core in node.cores]
+    idle_ticks = sum(int(ticks) for core in own for ticks in core[4:6])
     return _Sample(now, sent, cpu_seconds(pids), idle_ticks / os.sysconf("SC_CLK_TCK"))
+
+
+def _fill(timeline: Timeline, samples: list[_Sample], testbed: Testbed) -> None:
+    start = samples[0]
+    with_keys = start.sent_bytes + BYTES_BEFORE_KEYS * len(testbed.nodes)
+    times = (sample.time_s - start.time_s for sample in samples if sample.sent_bytes > with_keys)
+    timeline.first_keys_s = next(times, None)
+    timeline.step_s = 1 if samples[-1].time_s - start.time_s > 8 else 0.25
+    for before, after in itertools.pairwise(samples[:: round(timeline.step_s / SAMPLE_S)]):
+        node_s = (after.time_s - before.time_s) * len(testbed.nodes)
+        core_s = node_s * len(testbed.nodes[0].cores)
+        timeline.sent_mbit.append(round((after.sent_bytes - before.sent_bytes) * 8e-6 / node_s, 1))
+        timeline.own_percent.append(round(100 * (after.own_s - before.own_s) / core_s))
+        timeline.idle_percent.append(round(100 * (after.idle_s - before.idle_s) / core_s))
 
 
 @contextlib.contextmanager
@@ -92,22 +111,22 @@ def record_timeline(testbed: Testbed) -> Iterator[Timeline]:
     """The timeline is filled in on leaving."""
     timeline = Timeline()
     pids = [pid for node in testbed.nodes for pid in node.pids()]
-    samples = [_sample(testbed, pids)]
     stop = threading.Event()
+    # /proc shows the switch's ports through any process beside them, far quicker than `ip` does.
+    idler = testbed.client.wrap(["sh", "-c", "echo; read never"])
+    with background(idler, Path(os.devnull), pipes=True) as beside_switch:
+        assert beside_switch.stdout and beside_switch.stdout.readline()
+        samples = [_sample(testbed, pids, beside_switch.pid)]
 
-    def keep_sampling() -> None:
-        while not stop.wait(samples[0].time_s + len(samples) * SAMPLE_S - time.monotonic()):
-            samples.append(_sample(testbed, pids))
+        def keep_sampling() -> None:
+            while not stop.wait(samples[0].time_s + len(samples) * SAMPLE_S - time.monotonic()):
+                samples.append(_sample(testbed, pids, beside_switch.pid))
 
-    thread = threading.Thread(target=keep_sampling)
-    thread.start()
-    try:
-        yield timeline
-    finally:
-        stop.set()
-        thread.join()
-    for before, after in itertools.pairwise(samples):
-        node_s = (after.time_s - before.time_s) * len(testbed.nodes)
-        timeline.sent_mbit.append(round((after.sent_bytes - before.sent_bytes) * 8e-6 / node_s, 1))
-        timeline.own_percent.append(round(100 * (after.own_s - before.own_s) / node_s))
-        timeline.idle_percent.append(round(100 * (after.idle_s - before.idle_s) / node_s))
+        thread = threading.Thread(target=keep_sampling)
+        thread.start()
+        try:
+            yield timeline
+        finally:
+            stop.set()
+            thread.join()
+    _fill(timeline, samples, testbed)
