@@ -27,10 +27,10 @@ def show(control):
     def is_forgotten():
         return "there is no job" in c.attempt("job", "status", job)[2]
 
-    count, end = 0, time.time() + 240
+    count = 0
     with ThreadPoolExecutor(3) as pool:
         while not is_forgotten():
-            if time.time() > end:
+            if count >= 1500:
                 raise RuntimeError(f"the record is still kept after {count} jobs")
             list(pool.map(lambda i: c.must("submit", f"other{i % 3}", "--from-scratch", *words), range(30)))
             count += 30
