@@ -72,7 +72,10 @@ def on_restart(
         verdict = client.job("wait", job)
         # The checker holds a job that commits to the files as they were at its start.
         if verdict["code"] != 0:
-            expect_refusal(verdict, files[0].parent, files[0].relative_to(bed.inputs))
+            # Shared files may be dealt to several readers, and the first to miss one fails the job.
+            changed = files if change is all_gone and kind == "shared" else files[:1]
+            named = next((path for path in changed if str(path) in verdict["errors"]), files[0])
+            expect_refusal(verdict, named.parent, named.relative_to(bed.inputs))
         expect(verdict["code"] == 0 or change is not one_more, f"a new file failed it: {verdict['errors']}")
         expect_table(client, "t", good if verdict["code"] else job)
         client.job("report", job)
