@@ -83,8 +83,8 @@ void measure(const Path& scratch, uint64_t slice_count, bool direct, const std::
       std::filesystem::remove(path);
     }
   });
-  KeyList sample;
-  time_step("sample", [&] { sample = sample_runs(runs, true, {.keys = 2 * slice_count, .bytes = 4 << 20}); });
+  const KeyList sample =
+      merge_samples({sample_runs(runs, 64 << 20)}, {.keys = 2 * slice_count, .bytes = 4 << 20});
   const std::vector<Bounds> slices = shuffled_slices(sample);
   uint64_t keys = 0;
   time_step("slices", [&] {

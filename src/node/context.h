@@ -16,6 +16,7 @@
 #include "node/limits.h"
 #include "node/listing/list_store.h"
 #include "node/origin/effort.h"
+#include "node/origin/open_source.h"
 #include "node/origin/write_back.h"
 #include "node/owner/rewrite_models.h"
 #include "node/per_job.h"
@@ -79,7 +80,8 @@ struct NodeContext {
   Tasks tasks;
   WriteBack write_back;
   Commander commander = kNoNode;
-  Plans plans{network, self.node, commander};
+  Plans plans{network, self.node, commander, [this] { open_sources.wake(); }};
+  OpenSources open_sources{store, plans};
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
   FileHistories file_histories{cluster.get()->nodes[self.node].dir / "digests"};
   ListStore lists{cluster.get()->nodes[self.node].dir / "lists"};

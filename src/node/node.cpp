@@ -306,6 +306,24 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
   }
 }
 
+void Node::sort(const Call& call, const pb::SortSplits& command, const std::shared_ptr<Task>& task) {
+  const pb::FileName source = file_name(call->charge.job, pb::KIND_SOURCE, command.source());
+  task->began_ms = steady_ms();
+  task->early_answer = [&] {
+    answer(call, [&] { return context_.receipt(source); });
+    copies_.post([=, this] { dial_origins(context_, source, *task); });
+  };
+  std::optional<Error> failure;
+  try {
+    sort_splits(context_, source.job(), command, *task);
+  } catch (const std::exception& error) {
+    failure.emplace(fault_of(error), error.what());
+  }
+  context_.open_sources.close(source, failure);
+  if (task->is_answered()) return;
+  failure ? call->refuse({failure->fault(), error_prefix_ + failure->what()}) : task->early_answer();
+}
+
 bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
   const Charge charge = call->charge;
   const uint64_t job = charge.job;
@@ -323,11 +341,8 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       });
       return true;
     case pb::Request::kSortSplits:
-      answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
-        sort_splits(context_, job, request->sort_splits(), *task);
-        const pb::FileName source = file_name(job, pb::KIND_SOURCE, task->id());
-        copies_.post([=, this] { dial_origins(context_, source, *task); });
-        return context_.receipt(source);
+      sorting_.post([=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
+        sort(call, request->sort_splits(), task);
       });
       return true;
     case pb::Request::kDigestSplits:
@@ -342,9 +357,12 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       answer(call, [&] { return digests_of_source(context_, job, request->get_digests()); });
       return true;
     case pb::Request::kSyncSource:
-      answer_on(syncing_, call, [=, this] {
-        context_.store.sync_source(request->sync_source());
-        return context_.receipt(request->sync_source());
+      context_.open_sources.when_closed(request->sync_source(), [=, this](const std::optional<Error>& error) {
+        answer_on(syncing_, call, [=, this] {
+          if (error) throw Error(*error);
+          context_.store.sync_source(request->sync_source());
+          return context_.receipt(request->sync_source());
+        });
       });
       return true;
     case pb::Request::kProtect:
@@ -374,10 +392,11 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kTrainModels:
       answer_on(training_, call, [=, this, task = context_.tasks.add(job)] {
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
+        const auto keys = context_.open_sources.keys_to_learn(source, *task);
         const SortMemory::Room room = context_.sort_memory.take_any([&] { task->check(); });
         const Limits& limits = context_.limits;
         const bool has_room = room.is_whole && !context_.is_overdrawn();
-        return train_models(context_.store.open_runs(source), request->train_models(),
+        return train_models(*keys, request->train_models(),
                             has_room ? limits.training_bytes : limits.training_beside_sort_bytes);
       });
       return true;

@@ -37,6 +37,7 @@ class Node {
   void check_epoch(uint64_t epoch, NodeId sender);
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
+  void sort(const Call& call, const pb::SortSplits& command, const std::shared_ptr<Task>& task);
   bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_file_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   // Starting, stopping and counting attempts.

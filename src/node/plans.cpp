@@ -1,6 +1,7 @@
 #include "node/plans.h"
 
 #include <bit>
+#include <ranges>
 
 namespace prefixsort {
 namespace {
@@ -21,8 +22,10 @@ void Plans::put(uint64_t job, uint64_t epoch, const std::string& stored) {
   std::promise<Fetched> promise;
   promise.set_value({load(stored)});
   const auto held = slots_.of(job);
-  const std::lock_guard lock(held->mutex);
+  std::unique_lock lock(held->mutex);
   held->value[epoch] = promise.get_future();
+  lock.unlock();
+  note_arrival_();
 }
 
 std::shared_ptr<const Plans::Loaded> Plans::get(uint64_t job, uint64_t epoch, size_t nodes) {
@@ -48,6 +51,7 @@ std::shared_ptr<const Plans::Loaded> Plans::get(uint64_t job, uint64_t epoch, si
     promise.set_value({});
     throw;
   }
+  note_arrival_();
   return slot.get().loaded;
 }
 
@@ -74,13 +78,14 @@ std::optional<std::string> Plans::fetch(uint64_t job, uint64_t epoch, size_t nod
   return ask(leader, kLeaderTimeoutMs);
 }
 
-uint64_t Plans::latest_epoch(uint64_t job) {
+std::pair<uint64_t, std::shared_ptr<const Plans::Loaded>> Plans::latest(uint64_t job) {
   const auto held = slots_.of(job);
   const std::lock_guard lock(held->mutex);
-  uint64_t latest = 0;
-  // One that is not ready is being fetched, perhaps from a leader that is gone.
-  for (const auto& [epoch, slot] : held->value) latest = is_ready(slot) && slot.get().loaded ? epoch : latest;
-  return latest;
+  for (const auto& [epoch, slot] : held->value | std::views::reverse) {
+    // One that is not ready is being fetched, perhaps from a leader that is gone.
+    if (is_ready(slot) && slot.get().loaded) return {epoch, slot.get().loaded};
+  }
+  return {};
 }
 
 }  // namespace prefixsort

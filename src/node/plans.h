@@ -20,8 +20,8 @@ class Plans {
     Plan plan;
   };
 
-  Plans(Network& network, NodeId self, const Commander& commander)
-      : network_(network), self_(self), commander_(commander) {}
+  Plans(Network& network, NodeId self, const Commander& commander, std::function<void()> note_arrival)
+      : network_(network), self_(self), commander_(commander), note_arrival_(std::move(note_arrival)) {}
 
   void put(uint64_t job, uint64_t epoch, const std::string& stored);
   // Waits for the network if need be.
@@ -29,7 +29,9 @@ class Plans {
   void forget(uint64_t job) { slots_.forget(job); }
   void forget_all_but(std::span<const uint64_t> jobs) { slots_.forget_all_but(jobs); }
   // The epoch of the latest plan that is here for the job, or 0.
-  uint64_t latest_epoch(uint64_t job);
+  uint64_t latest_epoch(uint64_t job) { return latest(job).first; }
+  // With that plan, which may be null. One of epoch 0 has only the model.
+  std::pair<uint64_t, std::shared_ptr<const Loaded>> latest(uint64_t job);
 
  private:
   // All who wait for a plan wake at once. Behind a lock, threads of low priority would hold up the rest.
@@ -44,6 +46,7 @@ class Plans {
   Network& network_;
   NodeId self_;
   const Commander& commander_;
+  std::function<void()> note_arrival_;
   PerJob<std::map<uint64_t, Slot>> slots_;  // by epoch
 };
 

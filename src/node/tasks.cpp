@@ -59,7 +59,8 @@ void Tasks::end_job(uint64_t job) {
 
 void Tasks::cancel_all(std::span<const uint64_t> open_jobs) {
   for (const auto& task : living()) {
-    if (!task->range_ || std::ranges::count(open_jobs, task->job_) == 0) task->cancelled_ = true;
+    const bool goes_on = task->range_ || task->is_answered_;
+    if (!goes_on || std::ranges::count(open_jobs, task->job_) == 0) task->cancelled_ = true;
     if (task->range_) task->suspend();
     task->call_.reset();
   }

@@ -27,6 +27,15 @@ class Task {
   void suspend() const { suspended_ = true; }
   unsigned resumptions() const { return resumptions_; }
   std::unique_ptr<AttemptBudget> budget;  // of an attempt
+  // A sort that gives its answer early is relied on from then on, so it outlives its leader.
+  std::function<void()> early_answer;
+  void answer_early() const {
+    is_answered_ = true;
+    early_answer();
+  }
+  bool is_answered() const { return is_answered_; }
+  int64_t began_ms = 0;                          // of a sort
+  mutable std::atomic<bool> has_sequel = false;  // it leaves some of its splits to another
 
  private:
   friend class Tasks;
@@ -35,6 +44,7 @@ class Task {
   uint64_t job_;
   uint64_t id_;
   std::atomic<bool> cancelled_ = false;
+  mutable std::atomic<bool> is_answered_ = false;
   mutable std::mutex mutex_;
   pb::Cancel orders_;  // all so far
   mutable std::atomic<bool> suspended_ = false;

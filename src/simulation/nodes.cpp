@@ -33,11 +33,12 @@ pb::FileDigests digest_files(const SimulatedInput& input, const pb::IdSet& split
   return digests;
 }
 
-pb::Sample take_sample(const Buckets& keys) {
+pb::Sample take_sample(const Buckets& keys, const pb::TakeSample& request) {
   KeyList list;
   for (const auto& [bucket, totals] : keys) list.add(key_of_bucket(bucket), 1 + totals.bytes);
   pb::Sample sample;
   sample.set_keys(list.stored());
+  sample.set_sources(to_ids(request.sources()).size());
   return sample;
 }
 
@@ -122,7 +123,7 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
           .SerializeAsString();
     }
     case pb::Request::kTakeSample:
-      return take_sample(jobs_.at(job).sorted.value_or(Buckets())).SerializeAsString();
+      return take_sample(jobs_.at(job).sorted.value_or(Buckets()), request.take_sample()).SerializeAsString();
     case pb::Request::kReadKeys: {
       const pb::FileName& name = open(node, request.read_keys().name()).name();
       const std::optional<Buckets>& sorted = jobs_.at(job).sorted;

@@ -125,8 +125,11 @@ Runs write_runs(LineReader& input, const RunOptions& options) {
 
   const auto write = [&](SortedKeyCursor& keys, const Totals& totals) {
     uint64_t credit = 0;
-    const Run run = store.write(
-        keys, [&](const Entry& entry) { credit += prefix_credit_of(entry, keys.distinguishing_bytes()); });
+    SampleSpacer spacer(options.sample);
+    const Run run = store.write(keys, [&](const Entry& entry) {
+      credit += prefix_credit_of(entry, keys.distinguishing_bytes());
+      spacer.pass(entry);
+    });
     if (options.written) options.written(store.path(run));
     merging.progress(totals.bytes);
     const std::scoped_lock lock(mutex);

@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "format/key_file.h"
 #include "input/line_reader.h"
-#include "strings/entry.h"
+#include "sorter/sample_spacer.h"
 
 namespace prefixsort {
 
@@ -37,6 +37,7 @@ struct RunOptions {
   std::function<Path()> new_path;            // a fresh name for a run; called from any thread
   std::function<void(uint64_t)> progress;    // bytes just handled; may throw to stop; called from any thread
   std::function<void(const Path&)> written;  // a chunk has become a run; called from any thread
+  TakeSampleKey sample;                      // called from any thread
   BytesAreCheap bytes_are_cheap;             // called from any thread
 };
 

@@ -1,11 +1,12 @@
 #include "exchange/planning/sampling.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <optional>
 #include <random>
 #include <utility>
 
-#include "sorter/runs.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
@@ -16,77 +17,21 @@ double random_phase(uint64_t seed) {
   return std::uniform_real_distribution<double>()(random);
 }
 
-constexpr uint64_t kFullBlockBytes = kSourceRunOptions.block_bytes;
-
-// What a block's keys after the first cost the network, as far as their stored size tells. All full blocks of
-// ordinary keys weigh the same, packed or not. One that packs very well weighs less if it will be packed for
-// the wire too, but still something, for its CPU time.
-uint64_t weight_of_rest(uint64_t stored_bytes, bool wire_is_packed) {
-  const uint64_t least_bytes = wire_is_packed ? kFullBlockBytes / 64 : kFullBlockBytes;
-  return std::max(stored_bytes, std::clamp(2 * stored_bytes, least_bytes, kFullBlockBytes));
-}
-
-// A cursor over the first keys of the blocks at each multiple of `stride` in weight.
-class BlockSampler {
- public:
-  BlockSampler(const KeyFile& run, bool wire_is_packed, uint64_t stride, double phase)
-      : run_(&run),
-        wire_is_packed_(wire_is_packed),
-        stride_(stride),
-        passed_(static_cast<uint64_t>(phase * static_cast<double>(stride))) {}
-
-  bool next() {
-    while (blocks_ < run_->blocks()) {
-      if (blocks_ == first_ + sizes_.size()) sizes_ = run_->block_sizes(first_ = blocks_);
-      const uint64_t block = blocks_++;
-      const BlockSize size = sizes_[block - first_];
-      // A first key is stored plain, so its size counts only if it fills much of its block.
-      if (size.first_key_bytes > kFullBlockBytes / 2) passed_ += size.first_key_bytes;
-      // It stands for half of the block on each side, or all weight would shift to smaller keys.
-      const uint64_t weight = weight_of_rest(size.rest_bytes, wire_is_packed_);
-      passed_ +=
-          std::exchange(half_, weight / 2) + (blocks_ == run_->blocks() ? weight : weight - (weight / 2));
-      entry_.count = passed_ - (passed_ % stride_);
-      passed_ -= entry_.count;
-      if (entry_.count == 0) continue;
-      // Keys of other runs may share much more with a long first key than its signpost has.
-      const std::string key =
-          size.first_key_bytes > kFullBlockBytes / 8 ? run_->first_key(block) : run_->signpost(block);
-      entry_.lcp = static_cast<uint32_t>(common_prefix(key, key_.view()));
-      key_.advance(0, key);
-      entry_.key = key_.view();
-      return true;
-    }
-    return false;
-  }
-  const Entry& entry() const { return entry_; }
-  uint64_t passed_weight() const { return passed_; }  // since the last key
-
- private:
-  const KeyFile* run_;
-  bool wire_is_packed_;
-  uint64_t stride_;
-  uint64_t passed_;
-  uint64_t half_ = 0;
-  std::vector<BlockSize> sizes_;
-  uint64_t first_ = 0;  // the block that `sizes_` starts at
-  uint64_t blocks_ = 0;
-  KeyBuffer key_;
-  Entry entry_;
-};
+// What a sample's key has beyond what tells it from its neighbours, since other nodes' keys come between.
+constexpr size_t kSlackBytes = 24;
 
 // Picks a key at each multiple of `stride` in weight, from a random phase so that no stretch is favoured,
 // and cuts it, to `key_bytes` at most. Gives up if the result grows past its limit.
-template <typename Cursor>
-std::optional<KeyList> thin(std::vector<Cursor> cursors, uint64_t stride, size_t key_bytes,
+std::optional<KeyList> thin(const std::vector<KeyList>& samples, uint64_t stride, size_t key_bytes,
                             SampleLimits limits) {
-  LoserTree<Cursor> merged(pointers_to(cursors));
+  std::vector<KeyList::Cursor> cursors(samples.begin(), samples.end());
+  LoserTree<KeyList::Cursor> merged(pointers_to(cursors));
   KeyList sample;
   std::string held;
   size_t held_lcp = 0;
   uint64_t held_weight = 0;
   const auto add_held = [&](size_t next_lcp) {
-    const size_t length = std::min(std::max(held_lcp, next_lcp) + 1 + Signposts::kSlackBytes, key_bytes);
+    const size_t length = std::min(std::max(held_lcp, next_lcp) + 1 + kSlackBytes, key_bytes);
     if (held_weight > 0) sample.add(std::string_view(held).substr(0, length), held_weight);
     return sample.bytes() <= limits.bytes;
   };
@@ -113,25 +58,6 @@ uint64_t heaviest(const KeyList& sample) {
   uint64_t weight = sample.size() == 0 ? UINT64_MAX : 0;
   for (KeyList::Cursor cursor(sample); cursor.next();) weight = std::max(weight, cursor.entry().count);
   return weight;
-}
-
-// Halves the number of keys until they fit. If long shared prefixes are what does not fit, it may be better
-// to keep many keys and cut them short. The sample that leaves the smaller lump wins.
-template <typename MakeCursors>
-KeyList thin_to_fit(MakeCursors make_cursors, uint64_t weight, SampleLimits limits) {
-  constexpr size_t kShortKeyBytes = 256;
-  KeyList best;
-  for (const size_t key_bytes : {limits.key_bytes, kShortKeyBytes}) {
-    for (uint64_t keys = limits.keys; keys > 0; keys /= 2) {
-      const uint64_t stride = std::max<uint64_t>(1, weight / keys);
-      auto sample = thin(make_cursors(stride), stride, key_bytes, limits);
-      if (!sample) continue;
-      if (heaviest(*sample) < heaviest(best)) best = std::move(*sample);
-      if (keys == limits.keys) return best;
-      break;
-    }
-  }
-  return best;
 }
 
 // Relative sizes, in key order. Ranges go out largest first, so the small ones come last; they are
@@ -174,20 +100,45 @@ std::optional<pb::Plan> try_splitters(const KeyList& sample, const std::vector<u
 
 }  // namespace
 
-KeyList sample_runs(const SourceRuns& runs, bool wire_is_packed, SampleLimits limits) {
-  uint64_t weight = 0;
-  for (const auto& run : runs) {
-    BlockSampler all(*run, wire_is_packed, UINT64_MAX, 0);
-    all.next();
-    weight += all.passed_weight();
-  }
-  const auto make_cursors = [&](uint64_t stride) {
-    std::vector<BlockSampler> cursors;
-    for (const auto& run : runs)
-      cursors.emplace_back(*run, wire_is_packed, stride, random_phase(limits.seed + 1 + cursors.size()));
-    return cursors;
-  };
-  return thin_to_fit(make_cursors, weight, limits);
+KeySampler::KeySampler(uint64_t memory_bytes, uint64_t seed)
+    : limits_{.keys = memory_bytes / 512, .bytes = memory_bytes / 4, .seed = seed} {}
+
+void KeySampler::add(std::string_view key, uint64_t weight_bytes) {
+  const std::lock_guard lock(mutex_);
+  weight_ += weight_bytes;
+  passed_weight_ += weight_bytes;
+  const uint64_t stride = 1 + (weight_ / limits_.keys);
+  if (passed_weight_ < stride) return;
+  taken_.emplace_back(key, passed_weight_ - (passed_weight_ % stride));
+  passed_weight_ %= stride;
+  taken_bytes_ += sizeof(taken_.back()) + key.size();
+  if (taken_bytes_ > limits_.bytes) condense();
+}
+
+void KeySampler::condense() {
+  std::vector<KeyList> parts(2);
+  parts[0] = std::move(sample_);
+  for (std::ranges::sort(taken_, std::greater()); !taken_.empty(); taken_.pop_back())
+    parts[1].add(taken_.back().first, taken_.back().second);
+  taken_bytes_ = 0;
+  ++limits_.seed;
+  sample_ = merge_samples(parts, limits_);
+  // Keys that share long prefixes are dear to merge, so it takes few more than it has room for.
+  if (2 * sample_.bytes() > limits_.bytes) limits_.keys = std::min(limits_.keys, 256 + (2 * sample_.size()));
+}
+
+KeyList KeySampler::finish() {
+  const std::lock_guard lock(mutex_);
+  condense();
+  weight_ = passed_weight_ = 0;
+  return std::exchange(sample_, {});
+}
+
+KeyList sample_runs(const SourceRuns& runs, uint64_t memory_bytes) {
+  KeySampler sampler(memory_bytes);
+  SampleSpacer spacer(sampler.taker());
+  for (SliceCursor keys(runs, {}); keys.next();) spacer.pass(keys.entry());
+  return sampler.finish();
 }
 
 uint64_t prove_credit(const SourceRuns& runs, const std::function<bool()>& go_on) {
@@ -205,13 +156,43 @@ uint64_t prove_credit(const SourceRuns& runs, const std::function<bool()>& go_on
   return credit;
 }
 
+// Halves the number of keys until they fit. If long shared prefixes are what does not fit, it may be better
+// to keep many keys and cut them short. The sample that leaves the smaller lump wins.
 KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits) {
+  constexpr size_t kShortKeyBytes = 256;
   uint64_t weight = 0;
-  for (const KeyList& sample : samples) weight += sample.total_count();
-  const auto make_cursors = [&](uint64_t) {
-    return std::vector<KeyList::Cursor>(samples.begin(), samples.end());
-  };
-  return thin_to_fit(make_cursors, weight, limits);
+  uint64_t all_keys = 0;
+  for (const KeyList& sample : samples) {
+    weight += sample.total_count();
+    all_keys += sample.size();
+  }
+  KeyList best;
+  for (const size_t key_bytes : {limits.key_bytes, kShortKeyBytes}) {
+    for (uint64_t keys = limits.keys; keys > 0; keys = std::min(keys / 2, all_keys)) {
+      auto sample = thin(samples, std::max<uint64_t>(1, weight / keys), key_bytes, limits);
+      if (!sample) continue;
+      if (heaviest(*sample) < heaviest(best)) best = std::move(*sample);
+      if (keys == limits.keys) return best;
+      break;
+    }
+  }
+  return best;
+}
+
+double skew_of(const KeyList& part, const KeyList& whole) {
+  if (part.size() == 0 || whole.size() == 0) return 0;
+  const double part_unit = 1 / static_cast<double>(part.total_count());
+  const double whole_unit = 1 / static_cast<double>(whole.total_count());
+  double gap = 0;
+  double widest = 0;
+  KeyList::Cursor others(whole);
+  bool has_more = others.next();
+  for (KeyList::Cursor own(part); own.next(); widest = std::max(widest, std::abs(gap))) {
+    for (; has_more && others.entry().key <= own.entry().key; has_more = others.next())
+      gap -= whole_unit * static_cast<double>(others.entry().count);
+    gap += part_unit * static_cast<double>(own.entry().count);
+  }
+  return std::max(0.0, widest - (1.5 / std::sqrt(std::min(part.size(), whole.size()))));
 }
 
 pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes, bool equal) {

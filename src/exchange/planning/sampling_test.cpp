@@ -33,11 +33,13 @@ uint64_t front_coded_bytes(const KeyCounts& keys) {
 
 pb::Plan plan_for(const Origins& origins, uint64_t seed, SampleLimits limits, uint64_t ranges,
                   uint64_t splitter_bytes) {
-  const TestExchange exchange(origins, seed, 2 << 10);
   std::vector<KeyList> samples;
   for (size_t at = 0; at < origins.size(); ++at) {
     limits.seed = seed + (10 * at);
-    samples.push_back(sample_runs(exchange.sources[at], true, limits));
+    KeySampler sampler(256 << 10, limits.seed);
+    SampleSpacer spacer(sampler.taker(), 2 << 10);
+    for (const Entry& entry : entries_of(origins[at])) spacer.pass(entry);
+    samples.push_back(merge_samples({sampler.finish()}, limits));
     EXPECT_LE(samples.back().stored().size(), limits.bytes);
   }
   const KeyList merged = merge_samples(samples, limits);
@@ -107,6 +109,30 @@ TEST(Sampling, ManyLongStemsDoNotThinOutTheOtherKeys) {
   for (const auto& [key, count] : keys) all.add(key, count);
   EXPECT_EQ(merge_samples({all}, {.keys = 4000, .bytes = 100'000}).size(), 200U);
   EXPECT_GT(merge_samples({all}, {.keys = 4000, .bytes = 100'000}).total_count(), 3990U);
+}
+
+KeyList sample_numbers(const std::function<uint64_t(uint64_t)>& number_at) {
+  KeySampler sampler(1 << 20, 1);
+  for (uint64_t at = 0; at < 1'000'000; ++at) sampler.add(fmt::format("{:06}", number_at(at)), 100);
+  return sampler.finish();
+}
+
+TEST(Sampling, ASamplerKeepsRanksWithinItsMemoryWhateverTheOrder) {
+  for (const uint64_t step : {1, 999'999, 618'033}) {
+    const KeyList sample = sample_numbers([&](uint64_t at) { return at * step % 1'000'000; });
+    EXPECT_LE(sample.bytes(), 1U << 18);
+    double rank = 0;
+    for (KeyList::Cursor keys(sample); keys.next(); rank += static_cast<double>(keys.entry().count) / 100)
+      ASSERT_NEAR(rank, std::stod(std::string(keys.entry().key)), 30'000) << step;
+  }
+}
+
+TEST(Sampling, SkewTellsInputInOrderFromShuffledInput) {
+  std::mt19937_64 random(1);
+  const KeyList whole = sample_numbers([](uint64_t at) { return at; });
+  EXPECT_LT(skew_of(sample_numbers([&](uint64_t) { return random() % 1'000'000; }), whole), 0.01);
+  EXPECT_GT(skew_of(sample_numbers([&](uint64_t) { return random() % 100'000; }), whole), 0.8);
+  EXPECT_GT(skew_of(sample_numbers([&](uint64_t) { return 999'999 - (random() % 100'000); }), whole), 0.8);
 }
 
 TEST(Sampling, MergedRunsProveWhatNoRunDoes) {

@@ -4,6 +4,7 @@
 
 #include "exchange/planning/sampling.h"
 #include "job/scheduling/coverage.h"
+#include "net/network.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -91,12 +92,16 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   sizing.sampling.set_bytes_per_key(bytes / (kSamplesPerRange * sizing.ranges));
   // This also limits a splitter's length, and a node holds some twenty copies of those. From 256 MiB up there
   // is room for keys that part only near the end of the longest allowed.
-  sizing.sampling.set_max_bytes(
-      std::min({budget.bytes() / 8 / sources, memory_bytes / 224, kMaxKeyBytes + (64 << 10)}));
+  constexpr uint64_t kBytesPerKey = 64;
+  const uint64_t ample_bytes = std::clamp<uint64_t>(kBytesPerKey * sizing.sampling.max_keys(),
+                                                    kMaxKeyBytes + (64 << 10), kMaxMessageBytes / 5);
+  sizing.sampling.set_max_bytes(std::min({budget.bytes() / 8 / sources, memory_bytes / 224, ample_bytes}));
+  // Time for eight children's samples to cross a link of 10 Mbit/s.
+  sizing.sampling.set_hop_ms(1000 + (sizing.ranges / 2));
 
-  // A source's runs prove more together than apart, but that takes a pass over them.
-  constexpr uint64_t kMergedBytesPerMs = 200'000;
-  if (tight) sizing.sampling.set_proof_ms(1000 + (bytes / sources / kMergedBytesPerMs));
+  // A source proves more once it is sorted, and its runs more together than apart. Both take a pass.
+  const uint64_t proven_bytes_per_ms = source_set.is_open ? 20'000 : 200'000;
+  if (tight) sizing.sampling.set_proof_ms(1000 + (bytes / std::min(sources, nodes) / proven_bytes_per_ms));
   return sizing;
 }
 
@@ -141,6 +146,21 @@ uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const
   const PlanBudget budget(source_set, cluster);
   return samples_and_models_bytes(budget, sizing, source_set.sources.size()) +
          (plan.splitters().size() * budget.splitter_copies());
+}
+
+bool can_sample_again(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing) {
+  return sizing.sampling.max_bytes() * source_set.sources.size() <
+         PlanBudget(source_set, cluster).bytes() / 16;
+}
+
+// Ranges in flight should come from a stretch of keys in which each origin has its usual share.
+float stray_of(const SourceSet& source_set, const pb::Plan& plan, float skew) {
+  constexpr float kLeastStray = 1.0F / 64;
+  const KeyList splitters(plan.splitters());
+  // Then each origin's own ranges go in order.
+  const bool is_ordered =
+      Coverage(source_set, splitters).slices() <= (splitters.size() + 2) * source_set.sources.size() / 2;
+  return kLeastStray + (is_ordered ? 0 : 6 * skew);
 }
 
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,

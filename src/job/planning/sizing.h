@@ -38,6 +38,10 @@ uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, cons
 // `sizing`.
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                    const KeyList& sample);
+// Whether samples cost so little that the plan would not miss the price of more.
+bool can_sample_again(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing);
+// Open sources are sorted in key order. This is how far the order of handing out ranges may stray from that.
+float stray_of(const SourceSet& source_set, const pb::Plan& plan, float skew);
 // The most that its samples, model and splitters cost.
 uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                         const pb::Plan& plan);

@@ -12,7 +12,7 @@ constexpr size_t kMostListed = 32;
 }  // namespace
 
 Coverage::Coverage(const SourceSet& source_set, const KeyList& splitters)
-    : all_(source_set.set), sources_(source_set.extents.size()) {
+    : all_(source_set.set), sources_(source_set.extents.size()), ranges_(splitters.size() + 1) {
   std::vector<std::pair<size_t, size_t>> spans;  // each source's first and last range
   std::vector<int64_t> counts(splitters.size() + 2);
   for (const SourceSet::Extent& extent : source_set.extents) {
@@ -33,10 +33,19 @@ Coverage::Coverage(const SourceSet& source_set, const KeyList& splitters)
     slices_ += listed ? count : sources_;
   }
   for (size_t position = 0; position < sources_; ++position) {
-    const auto end = few_.upper_bound(spans[position].second);
-    for (auto at = few_.lower_bound(spans[position].first); at != end; ++at)
+    const auto [first, last] = spans[position];
+    for (auto at = few_.lower_bound(first), end = few_.upper_bound(last); at != end; ++at) {
       at->second.push_back(source_set.sources[position]);
+      if (!source_set.is_open) continue;
+      float& place = places_[at->first];
+      place = std::max(place, static_cast<float>(at->first - first) / static_cast<float>(last + 1 - first));
+    }
   }
+}
+
+float Coverage::place(uint32_t range) const {
+  const auto found = places_.find(range);
+  return found != places_.end() ? found->second : static_cast<float>(range) / static_cast<float>(ranges_);
 }
 
 pb::IdSet Coverage::sources_to_ask(uint32_t range) const {

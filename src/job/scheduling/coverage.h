@@ -21,11 +21,15 @@ class Coverage {
   // How many are asked.
   uint32_t slices(uint32_t range) const { return few_.contains(range) ? few_.at(range).size() : sources_; }
   uint64_t slices() const { return slices_; }
+  // The share of its own ranges that a source sorts before this one, for the source where that is largest.
+  float place(uint32_t range) const;
 
  private:
   pb::IdSet all_;
   size_t sources_;
-  std::map<size_t, Ids> few_;  // the sources of each range that has few
+  std::map<size_t, Ids> few_;       // the sources of each range that has few
+  std::map<size_t, float> places_;  // of those
+  size_t ranges_;
   uint64_t slices_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "job/scheduling/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "exchange/owner/attempt_budget.h"
@@ -40,17 +41,38 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     base_keys_ = job.base->version.totals().keys;
   }
   job.budget.set_plan(plan);
-  // Equals in random order, or sorted input would send all owners to the same origin.
+  order_ranges();
+}
+
+// The largest go first, and equals in random order, or sorted input would send all owners to the same origin.
+// While sources are being sorted, ranges of about the usual size go in the order in which they become ready.
+void Scheduler::order_ranges() {
+  const uint64_t mean_weight = total_weight_ / ranges_.size();
+  std::vector<std::pair<uint64_t, double>> urgency;
+  for (uint32_t number = 0; number < ranges_.size(); ++number) {
+    const uint64_t weight = ranges_[number].weight;
+    const double luck = std::ldexp(checksum({}, job_.record.id() + number), -64);
+    const bool in_order = plan_.stray() > 0 && 5 * weight > 4 * mean_weight && weight < 3 * mean_weight;
+    urgency.emplace_back((in_order ? mean_weight : weight) / 8,
+                         in_order ? (plan_.stray() * luck) - coverage_.place(number) : luck);
+  }
   std::iota(queue_.begin(), queue_.end(), 0);
-  std::ranges::sort(queue_, std::greater(), [&](uint32_t number) {
-    return std::pair(ranges_[number].weight / 8, checksum({}, job.record.id() + number));
-  });
-  for (uint32_t turn = 0; turn < queue_.size(); ++turn) ranges_[queue_[turn]].turn = turn;
+  std::ranges::sort(queue_, std::greater(), [&](uint32_t number) { return urgency[number]; });
+  std::set<uint32_t> pending;
+  for (uint32_t turn = 0; turn < queue_.size(); ++turn) {
+    if (pending_.contains(std::exchange(ranges_[queue_[turn]].turn, turn))) pending.insert(turn);
+  }
+  pending_ = std::move(pending);
 }
 
 void Scheduler::set_sources(const SourceSet& source_set) {
-  if (std::exchange(sources_, source_set.sources) == source_set.sources) return;
-  coverage_ = Coverage(source_set, splitters_);
+  const bool has_same_credit = std::exchange(credit_, source_set.prefix_credit) == source_set.prefix_credit;
+  if (std::exchange(sources_, source_set.sources) != source_set.sources) {
+    coverage_ = Coverage(source_set, splitters_);
+    if (plan_.stray() > 0) order_ranges();
+  } else if (has_same_credit) {
+    return;
+  }
   std::vector<uint32_t> slices(ranges_.size());
   for (uint32_t number = 0; number < slices.size(); ++number) {
     const std::optional<Base::Overlap>& base = ranges_[number].base;

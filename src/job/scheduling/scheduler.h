@@ -80,6 +80,7 @@ class Scheduler {
     pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
   };
 
+  void order_ranges();
   void review(uint32_t number);
   void recover(bool has_source_set);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
@@ -119,6 +120,7 @@ class Scheduler {
   uint64_t total_weight_;
   std::optional<Ids> sources_;
   Coverage coverage_{{}, splitters_};  // by those
+  uint64_t credit_ = 0;                // likewise
   NodeHealth health_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;

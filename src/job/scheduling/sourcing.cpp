@@ -70,6 +70,7 @@ SourceSet Sourcing::line_up(Ids sources) const {
     source_set.input = with_dropped_lines(source_set.input, metadata.input());
     source_set.front_coded_bytes += metadata.front_coded_bytes();
     source_set.prefix_credit += metadata.prefix_credit();
+    source_set.is_open |= metadata.open();
     source_set.split_list_bytes += metadata.splits().ByteSizeLong();
     if (metadata.input().totals().keys() == 0) continue;
     source_set.sources.push_back(source);
@@ -301,7 +302,10 @@ void Sourcing::advance(bool wanted) {
     if (first.splits == splits_.count() && first.sources.size() < members_.size())
       adopt(std::move(first.sources));
   }
-  if (source_set_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
+  if (source_set_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) {
+    if (source_set_->is_open) source_set_ = line_up(members_);
+    return;
+  }
   job_.disturbed |= source_set_.has_value();
   source_set_.reset();
 

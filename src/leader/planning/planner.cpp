@@ -3,9 +3,10 @@
 #include "base/keyed_hash.h"
 #include "job/planning/sifting.h"
 #include "job/planning/update_plan.h"
-#include "protocol/timing.h"
 
 namespace prefixsort {
+
+constexpr unsigned kMostTries = 3;
 
 Planner::Planner(RunningJob& job) : job_(job) {
   job.plan = job.context.records.get<pb::Plan>("plan", job.record.id());
@@ -35,12 +36,34 @@ void Planner::train(const pb::TrainModels& request) {
   pb::Request message;
   *message.mutable_train_models() = request;
   Training& training = training_.emplace(request);
-  job_.call(origin_of(request.source()), message, silence_limit_ms(job_.record.nodes()),
+  job_.call(origin_of(request.source()), message, 0,
             training.scope.bind([this, &training](const Reply& reply) {
               if (reply.error) job_.context.host.log("planning_degraded", "{}", reply.error->what());
               training.failed = reply.error.has_value();
               training.models = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
             }));
+}
+
+// Training may take as long as its node lives and its disk answers. After that, another origin has a go.
+void Planner::watch_training(const Draft& draft) {
+  if (!training_) return;
+  pb::TrainModels request = training_->request;
+  const NodeId trainer = origin_of(request.source());
+  if (!training_->models && job_.world.nodes[trainer].disk_hangs) {
+    training_->scope.end();
+    training_->models.emplace();
+    training_->failed = true;
+  }
+  if (!training_->failed || failed_trainings_ >= kMostTries || draft.plan || request.max_bytes() == 0) return;
+  const Ids& sources = draft.source_set.sources;
+  const auto other = std::ranges::find_if(sources, [&](uint64_t source) {
+    const NodeId origin = origin_of(source);
+    return origin != trainer && job_.world.up(origin) && !job_.world.nodes[origin].disk_hangs;
+  });
+  if (++failed_trainings_ >= kMostTries || other == sources.end()) return;
+  job_.budget.charge(request.max_bytes());
+  request.set_source(*other);
+  train(request);
 }
 
 void Planner::begin(const SourceSet& source_set) {
@@ -51,12 +74,14 @@ void Planner::begin(const SourceSet& source_set) {
   if (job_.base && job_.extends_base() && !job_.removes_from_base())
     draft.source_set.prefix_credit += job_.base->prefix_sum;
   draft.source_set.prefix_credit += job_.record.base_credit();
-  size_and_train(draft);
-  if (job_.plan || source_set.sources.empty() || (draft.sizing.ranges == 1 && !job_.base)) return;
+  draft.listed_credit = source_set.prefix_credit;
+  draft.sizing = size_job(draft.source_set, shape(), job_.record.spec().optimize_cpu());
+  draft.sampling = !job_.plan && !source_set.sources.empty() && (draft.sizing.ranges > 1 || job_.base);
+  if (!draft.sampling || !awaits_sorts(draft)) size_and_train(draft);
+  if (!draft.sampling) return;
   pb::Request request;
   *request.mutable_take_sample() = draft.sizing.sampling;
-  request.mutable_take_sample()->set_optimize_cpu(job_.record.spec().optimize_cpu());
-  draft.sampling = true;
+  request.mutable_take_sample()->set_hop_ms(draft.sizing.sampling.hop_ms() << (2 * failed_samples_));
   job_.call(job_.leader, request, 0, [this, &draft](const Reply& reply) { take_sample(draft, reply); });
 }
 
@@ -84,8 +109,23 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
   draft.sampling = false;
   if (reply.error) job_.context.host.log("planning_degraded", "{}", reply.error->what());
   const pb::Sample sample = reply.error ? pb::Sample() : parse<pb::Sample>(reply.body);
+  // If the input is in order, the keys of the sources that are missing would all fall into one range.
+  if (sample.sources() < draft.source_set.sources.size() && ++failed_samples_ < kMostTries &&
+      can_sample_again(draft.source_set, shape(), draft.sizing)) {
+    job_.budget.charge(draft.sizing.sampling.max_bytes() * draft.source_set.sources.size());
+    return draft_.reset();
+  }
   draft.sample = KeyList(sample.keys());
-  if (job_.record.listed_bytes() == 0) draft.source_set.prefix_credit += sample.added_credit();
+  draft.skew = sample.skew();
+  if (job_.record.listed_bytes() == 0)
+    draft.source_set.prefix_credit +=
+        sample.prefix_credit() - std::min(sample.prefix_credit(), draft.listed_credit);
+  if (awaits_sorts(draft)) {
+    const pb::TakeSample sent = draft.sizing.sampling;
+    draft.source_set.is_open = false;
+    size_and_train(draft);
+    draft.sizing.sampling = sent;
+  }
   // A job that cannot pay to find out what is new is too small to gain.
   const uint64_t free_bytes = bytes_for_ranges(draft.source_set, shape(), draft.sizing);
   if (job_.base && !has_only_changes(job_, draft.source_set) && free_bytes >= 2 * BaseProbe::kLeastBytes)
@@ -94,7 +134,7 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
 }
 
 bool Planner::advance() {
-  if (!draft_) guess();
+  draft_ ? watch_training(*draft_) : guess();
   if (!draft_ || draft_->sampling || (draft_->probe && !draft_->probe->done())) return false;
   Draft& draft = *draft_;
   while (!job_.plan && !draft.plan && draft.with_base && job_.base) {
@@ -160,8 +200,10 @@ void Planner::find_funds(Draft& draft, const Base& base, uint64_t wanted_bytes) 
 void Planner::store(Draft& draft) {
   MemoryBudget& memory = job_.context.memory;
   draft.sizing.ranges = std::min(draft.sizing.ranges, most_ranges());
-  if (!draft.plan)
+  if (!draft.plan) {
     draft.plan = job_.context.host.planner(draft.source_set, shape(), draft.sizing, draft.sample);
+    if (draft.source_set.is_open) draft.plan->set_stray(stray_of(draft.source_set, *draft.plan, draft.skew));
+  }
   const uint64_t bytes = memory.job_bytes(draft.plan->weights_size());
   memory.check(bytes);
   if (!memory.fits_now(bytes)) return;

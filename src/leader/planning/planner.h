@@ -7,7 +7,7 @@
 namespace prefixsort {
 
 // Has a job's keys sampled and its text model trained, cuts its ranges, stores that plan, and shares it with
-// the nodes. A failed call costs only balance or bytes, so the plan is made from whatever comes back.
+// the nodes. A failed call costs only balance or bytes, so after a few tries the plan is made without it.
 class Planner {
  public:
   explicit Planner(RunningJob& job);
@@ -24,7 +24,9 @@ class Planner {
     bool with_base = false;  // as far as is known
     Sizing sizing;
     bool sampling = false;
+    uint64_t listed_credit = 0;  // of the sources, before they were sampled
     KeyList sample;
+    float skew = 0;
     std::optional<BaseProbe> probe;
     std::optional<BaseProof> proof;
     std::optional<pb::Plan> plan;  // until it is stored
@@ -39,17 +41,24 @@ class Planner {
 
   void guess();
   void train(const pb::TrainModels& request);
+  void watch_training(const Draft& draft);
   void size_and_train(Draft& draft);
   void take_sample(Draft& draft, const Reply& reply);
   void try_base(Draft& draft, const Base& base);
   void find_funds(Draft& draft, const Base& base, uint64_t wanted_bytes);
   void store(Draft& draft);
+  // The open sources have proven too little of D for a good plan.
+  static bool awaits_sorts(const Draft& draft) {
+    return draft.source_set.is_open && draft.sizing.sampling.proof_ms() > 0;
+  }
   ClusterShape shape() const;
   uint64_t most_ranges() const;
 
   RunningJob& job_;
   std::optional<Draft> draft_;
   std::optional<Training> training_;
+  unsigned failed_samples_ = 0;
+  unsigned failed_trainings_ = 0;
 };
 
 }  // namespace prefixsort

@@ -6,6 +6,7 @@
 #include "base/block_cache.h"
 #include "base/log.h"
 #include "delta/sieve.h"
+#include "exchange/planning/sampling.h"
 #include "input/read_ahead.h"
 #include "job/planning/listed_keys.h"
 #include "job/planning/splits.h"
@@ -44,17 +45,23 @@ ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes, u
 
 // Merges the runs into one that lacks the removed keys.
 Runs remove_keys(const Runs& runs, const Removals& removals, File file, const KeyFileOptions& options,
-                 pb::SourceMetadata& metadata) {
+                 pb::SourceMetadata& metadata, KeySampler& sampler) {
   SourceRuns opened;
   for (const Path& run : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(run)));
   SliceCursor keys(opened, {});
   const Path path = file.path();
   KeyFileWriter out(std::move(file), options);
-  const FilteredRun left = write_filtered_run(keys, &removals, "", out);
+  sampler.finish();
+  SampleSpacer spacer(sampler.taker());
+  const FilteredRun left = for_each_kept(keys, &removals, "", [&](const Entry& entry, size_t) {
+    out.add(entry);
+    spacer.pass(entry);
+  });
+  out.finish();
   metadata.mutable_input()->set_removed_lines(left.left_out.keys);
   metadata.mutable_input()->set_removed_bytes(left.left_out.bytes);
   *metadata.mutable_matches() = left.matches;
-  return {{path}, left.kept, left.prefix_credit, left.front_coded_bytes};
+  return {{path}, left.kept, left.prefix_credit, out.front_coded_bytes()};
 }
 
 // Of the chunks, only the leader knows all. It names no listed bytes if they are enough.
@@ -71,7 +78,7 @@ struct SortTerms {
 };
 
 Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& task, LineReader& input,
-                SortTerms terms, Store::WriteBacks& write_backs) {
+                SortTerms terms, Store::WriteBacks& write_backs, KeySampler& sampler) {
   const auto [expected_bytes, memory_bytes, bypass_cache] = terms;
   const uint64_t free_bytes = usable_memory_bytes();
   std::mutex mutex;
@@ -99,6 +106,7 @@ Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& ta
                                   task.check();
                                 },
                             .written = write_back,
+                            .sample = sampler.taker(),
                             .bytes_are_cheap = bytes_are_cheap});
 }
 
@@ -135,8 +143,9 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
   Store::WriteBacks write_backs;
   const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
-  Runs runs =
-      sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache}, write_backs);
+  KeySampler sampler(node.limits.sample_bytes);
+  Runs runs = sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache},
+                         write_backs, sampler);
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
   const Draft dropped(node.store.draft_path());
@@ -149,7 +158,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     if (origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes())) {
       const auto removals = fetch_removals(node, job, [&] { task.check(); });
       runs = remove_keys(runs, *removals, File::create(filtered.path()).bypassing_cache(bypass_cache),
-                         run_file_options(node.limits.sort_bytes, 1), metadata);
+                         run_file_options(node.limits.sort_bytes, 1), metadata, sampler);
     } else {
       runs.prefix_credit = 0;
     }
@@ -165,7 +174,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   metadata.set_front_coded_bytes(runs.front_coded_bytes);
   if (!metadata.has_sifted()) note_extent(runs.paths, metadata);
   const pb::FileName name = file_name(job, pb::KIND_SOURCE, command.source());
-  node.store.add_source(name, metadata, runs.paths, std::move(write_backs));
+  node.store.add_source(name, metadata, runs.paths, std::move(write_backs), sampler.finish());
   if (command.keep_for() == 0) return;
   node.kept_hashes.hold(
       job, {command.keep_for(), metadata.has_sifted() ? command.sift_by_job() : command.extends_job(),

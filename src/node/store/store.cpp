@@ -15,6 +15,12 @@ void move_file(const Path& from, const Path& to) {
   if (error) fail(Fault::kDisk, "cannot create {}: {}", to.string(), error.message());
 }
 
+constexpr Section kSampleSection = Section::kOrder;  // of a source's file
+
+void refuse_if_open(const pb::FileInfo& info) {
+  if (info.source().open()) fail(Fault::kUnreachable, "the source is still being sorted");
+}
+
 }  // namespace
 
 std::optional<FileKey> Store::Stored::parent() const {
@@ -102,10 +108,11 @@ void Store::publish(const Path& draft, const pb::FileName& name, bool replaces) 
 }
 
 void Store::add_source(const pb::FileName& name, const pb::SourceMetadata& metadata,
-                       const std::vector<Path>& runs, WriteBacks write_backs) {
+                       const std::vector<Path>& runs, WriteBacks write_backs, const KeyList& sample) {
   disk_.check();
   Stored stored;
   stored.write_backs = std::move(write_backs);
+  stored.sample = std::make_shared<const std::string>(sample.stored());
   *stored.info.mutable_name() = name;
   *stored.info.mutable_source() = metadata;
   stored.info.mutable_source()->set_runs(static_cast<uint32_t>(runs.size()));
@@ -123,12 +130,27 @@ void Store::add_source(const pb::FileName& name, const pb::SourceMetadata& metad
   put(std::move(stored));
 }
 
+void Store::withdraw_source(const pb::FileName& name) {
+  const std::lock_guard lock(changing_);
+  const Stored* stored = find(to_key(name));
+  if (stored == nullptr || !stored->info.source().open()) return;
+  {
+    const std::lock_guard opening(opening_);
+    const std::lock_guard listing(mutex_);
+    files_.at(to_key(name)).is_removed = true;
+  }
+  delete_unused(to_key(name));
+  const std::lock_guard listing(mutex_);
+  news_version_ = version_;
+}
+
 void Store::sync_source(const pb::FileName& name) {
   Stored source = [&] {
     const std::lock_guard lock(mutex_);
     return listed(name);
   }();
   if (source.info.source().durable()) return;
+  refuse_if_open(source.info);
   const auto sync = [&](const auto& wait_for_disk) {
     try {
       wait_for_disk();
@@ -150,6 +172,9 @@ void Store::sync_source(const pb::FileName& name) {
     const Draft draft(draft_path());
     KeyFileWriter writer(File::create(draft.path()), {});
     writer.add_record(Section::kMetadata, source.info.SerializeAsString());
+    constexpr size_t kRecordBytes = 1 << 20;
+    for (size_t at = 0; at < source.sample->size(); at += kRecordBytes)
+      writer.add_record(kSampleSection, std::string_view(*source.sample).substr(at, kRecordBytes));
     writer.finish();
     publish(draft.path(), name, true);
   } catch (const Error& error) {
@@ -251,6 +276,7 @@ Segment Store::open_segment(const pb::FileName& name) const {
 SourceRuns Store::open_runs(const pb::FileName& source) const {
   const std::shared_lock lock(opening_);
   const Stored& stored = listed(source);
+  refuse_if_open(stored.info);
   SourceRuns runs(stored.info.source().runs());
   RunsMark found;
   for (uint32_t run = 0; run < runs.size(); ++run) {
@@ -259,6 +285,16 @@ SourceRuns Store::open_runs(const pb::FileName& source) const {
   }
   if (found != stored.runs) fail_on_other_runs(path_of(source));
   return runs;
+}
+
+KeyList Store::sample_of(const pb::FileName& source) const {
+  const std::shared_lock lock(opening_);
+  const Stored& stored = listed(source);
+  if (stored.sample) return KeyList(*stored.sample);
+  const KeyFile file(File::open(path_of(stored)));
+  std::string sample;
+  for (uint64_t at = 0; at < file.records(kSampleSection); ++at) sample += file.record(kSampleSection, at);
+  return KeyList(sample);
 }
 
 std::vector<pb::FileInfo> Store::layers_of(const pb::FileName& name) const {

@@ -72,7 +72,9 @@ class Store {
   // if one of their `write_backs` has.
   using WriteBacks = std::vector<std::shared_future<void>>;
   void add_source(const pb::FileName& name, const pb::SourceMetadata& metadata, const std::vector<Path>& runs,
-                  WriteBacks write_backs = {});
+                  WriteBacks write_backs = {}, const KeyList& sample = {});
+  // Takes a source off the list if it is still open, and so has no runs. See node/origin/open_source.h.
+  void withdraw_source(const pb::FileName& name);
   void sync_source(const pb::FileName& name);
   void remove(const pb::DeleteFiles& order);
 
@@ -82,6 +84,7 @@ class Store {
   File open(const pb::FileName& name) const;
   Segment open_segment(const pb::FileName& name) const;
   SourceRuns open_runs(const pb::FileName& source) const;
+  KeyList sample_of(const pb::FileName& source) const;  // empty up to release 0.7.0
   // The file itself, and then each parent of a delta, under the name that it has here.
   std::vector<pb::FileInfo> layers_of(const pb::FileName& name) const;
 
@@ -153,6 +156,7 @@ class Store {
     FileKey listed_as;
     uint64_t version = 0;
     WriteBacks write_backs;
+    std::shared_ptr<const std::string> sample;  // of a source, until its file has it
 
     FileKey key() const { return to_key(info.name()); }
     std::optional<FileKey> parent() const;
