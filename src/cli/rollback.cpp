@@ -10,6 +10,7 @@ namespace {
 struct RollbackOptions {
   std::string table;
   uint64_t version = 0;
+  bool discard_appended = false;
 };
 
 void define_rollback(CLI::App& program) {
@@ -19,10 +20,12 @@ void define_rollback(CLI::App& program) {
   command.add_option("version", options->version, "The version; by default, the one before the current")
       ->transform(decimal(1))
       ->type_name("N");
+  command.add_flag("--discard-appended", options->discard_appended,
+                   "Even if that version lacks appended lines");
   command.callback([options, load_cluster = add_cluster_option(command)] {
     ClusterClient client(load_cluster());
     tell("{} is now at version {}", options->table,
-         roll_back(client, options->table, options->version).current());
+         roll_back(client, options->table, options->version, options->discard_appended).current());
   });
 }
 

@@ -179,6 +179,7 @@ void define_job_command(CLI::App& command, bool merge) {
       ->allow_extra_args(false)
       ->type_name("P");
   if (!merge) command.add_flag("--from-scratch", request.from_scratch, "Use nothing of the current version");
+  if (!merge) command.add_flag("--discard-appended", request.discard_appended, "Replace appended lines too");
   command.add_flag("--allow-empty", request.allow_empty,
                    "Let a result with no keys replace one that has some");
   command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");

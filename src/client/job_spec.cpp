@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/size.h"
 #include "input/listing/path_list.h"
+#include "job/versions.h"
 
 namespace prefixsort {
 namespace {
@@ -46,6 +47,7 @@ int parse_priority(const std::string& name) {
 void set_guards(const JobRequest& request, pb::JobSpec& spec) {
   constexpr uint32_t kMostKept = 1000;
   spec.set_allow_empty(request.allow_empty);
+  spec.set_discard_appended(request.discard_appended);
   if (std::string_view percent = request.max_shrink; !percent.empty()) {
     if (percent.ends_with('%')) percent.remove_suffix(1);
     spec.set_max_shrink_percent(parse_number("--max-shrink", percent, 0.0, 100.0));
@@ -96,7 +98,7 @@ pb::JobSpec JobRequest::to_spec() const {
   if (merge && from_scratch) fail(Fault::kUsage, "--from-scratch goes only with submit");
   if (!merge || !part_size.empty())
     spec.mutable_layout()->set_part_bytes(
-        parse_positive("--part-size", part_size.empty() ? "256M" : part_size, parse_size));
+        part_size.empty() ? kDefaultPartBytes : parse_positive("--part-size", part_size, parse_size));
   spec.mutable_layout()->set_unique(unique);
   spec.set_mirror(parse_mirror_mode(mirror));
   spec.set_skip_cdx_header(skip_cdx_header);

@@ -24,6 +24,7 @@ struct JobRequest {
   std::string keep;
   std::string request_id;
   bool allow_empty = false;
+  bool discard_appended = false;
   bool merge = false;
   bool from_scratch = false;
   bool unique = false;

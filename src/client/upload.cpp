@@ -210,6 +210,32 @@ void Upload::store(InputPieces pieces, const UploadOptions& options) {
   });
 }
 
+void Upload::store_lines(const LineBatches& batches, const UploadOptions& options) {
+  std::mutex mutex;
+  const auto next_batch = [&] {
+    const std::lock_guard lock(mutex);
+    return batches();
+  };
+  const ChunkSource chunks = [&](const std::function<void()>& check) {
+    std::optional<NewChunk> chunk;
+    for (; !chunk || chunk->file.totals().bytes < kMostChunkBytes / 4; check()) {
+      const std::string lines = next_batch();
+      if (lines.empty()) break;
+      if (!chunk) chunk = {ChunkFile(options.scratch)};
+      chunk->file.add(lines);
+    }
+    if (chunk) chunk->file.finish();
+    return chunk;
+  };
+  run_or_fail([&] { store_chunks_of(chunks, options); });
+}
+
+void Upload::store_chunks_of(const ChunkSource& chunks, const UploadOptions& options) {
+  submit_.mutable_upload()->MergeFrom(store_chunks(
+      client_.network(), chunks, placement_,
+      {.job = job_, .threads = options.threads, .check = [this] { check(); }, .patience_ms = patience_ms_}));
+}
+
 void Upload::fetch_base() {
   pb::Request request;
   if (dataset_.empty()) {
@@ -272,12 +298,7 @@ void Upload::store_removals(const RemovalLists& lists, const UploadOptions& opti
   run_or_fail([&] {
     pb::TableView table = spec_.merge() ? view_ranges(client_, spec_.table()) : pb::TableView();
     if (!lists.goes_by_range(table.summary())) table.Clear();
-    submit_.mutable_upload()->MergeFrom(store_chunks(client_.network(), lists.chunks(std::move(table)),
-                                                     placement_,
-                                                     {.job = job_,
-                                                      .threads = options.threads,
-                                                      .check = [this] { check(); },
-                                                      .patience_ms = patience_ms_}));
+    store_chunks_of(lists.chunks(std::move(table)), options);
   });
 }
 

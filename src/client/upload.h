@@ -23,6 +23,9 @@ struct UploadOptions {
   bool runs_on_node = false;
 };
 
+// Gives up to 4 MiB of whole lines, or nothing at the end and from then on.
+using LineBatches = std::function<std::string()>;
+
 // Input being stored on the cluster, two copies of each chunk. Unless it is committed or submitted, it
 // gets deleted again.
 class Upload {
@@ -41,11 +44,14 @@ class Upload {
 
   // If any of these throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
+  void store_lines(const LineBatches& batches, const UploadOptions& options);
   // Stores regular files, but for those that the table's current version, or the dataset, holds already.
   void store_files(const std::vector<FixedFile>& inputs, UploadOptions options);
   // Tells `waiting` of a node that is away.
   void store_local(const std::vector<std::string>& patterns, std::string_view nodes,
                    std::function<void(const std::string& node)> waiting);
+
+  void set_posts(const pb::Posts& posts) { *spec_.mutable_append() = posts; }
 
   // And then one of these two.
   void commit();
@@ -54,6 +60,7 @@ class Upload {
  private:
   void check() const;
   void store_removals(const RemovalLists& lists, const UploadOptions& options);
+  void store_chunks_of(const ChunkSource& chunks, const UploadOptions& options);
   void run_or_fail(const std::function<void()>& step);
   // Calls `offer` until the leader finds no chunk on one machine, and copies those that it does find.
   void hand_over(const std::function<pb::Shortfall()>& offer);

@@ -13,11 +13,13 @@ pb::VersionList list_versions(ClusterClient& client, const std::string& table) {
   return client.ask<pb::VersionList>(request);
 }
 
-pb::VersionList roll_back(ClusterClient& client, const std::string& table, uint64_t version) {
+pb::VersionList roll_back(ClusterClient& client, const std::string& table, uint64_t version,
+                          bool discard_appended) {
   check_name("table", table);
   pb::Request request;
   request.mutable_rollback()->set_name(table);
   request.mutable_rollback()->set_version(version);
+  request.mutable_rollback()->set_discard_appended(discard_appended);
   request.mutable_rollback()->set_request(random_id());
   request.mutable_rollback()->set_ticket(take_ticket(client));
   return client.ask<pb::VersionList>(request);

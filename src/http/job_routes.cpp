@@ -1,6 +1,3 @@
-#include <fcntl.h>
-#include <sys/mman.h>
-
 #include "base/clock.h"
 #include "base/duration.h"
 #include "client/job_json.h"
@@ -17,8 +14,6 @@ namespace prefixsort {
 namespace {
 
 constexpr uint64_t kMaxJsonBytes = 16 << 10;
-constexpr uint64_t kMaxUploadBytes = uint64_t{1} << 30;
-constexpr uint64_t kMaxWindowBytes = 8 << 20;
 constexpr uint64_t kLeastRunMemoryBytes = 16 << 20;  // of which a request's few keys touch little
 constexpr uint64_t kMaxWaitMs = 60'000;
 constexpr int64_t kWaitStepMs = 1'000;
@@ -41,6 +36,7 @@ std::map<std::string_view, bool*> flag_options(JobRequest& request) {
   return {{"unique", &request.unique},
           {"skip_cdx_header", &request.skip_cdx_header},
           {"allow_empty", &request.allow_empty},
+          {"discard_appended", &request.discard_appended},
           {"from_scratch", &request.from_scratch}};
 }
 
@@ -99,13 +95,6 @@ void take_field(HttpJob& job, const std::string& name, const Json& value) {
   }
 }
 
-InputPieces one_piece(const File& spool, const char* name) {
-  return [&spool, name, taken = false]() mutable -> std::optional<InputPiece> {
-    if (std::exchange(taken, true)) return std::nullopt;
-    return InputPiece{File(::fcntl(spool.descriptor(), F_DUPFD_CLOEXEC, 0), name)};
-  };
-}
-
 // Stores the removals and the body, if there are any, and returns the job.
 uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& spec,
                    InputPieces body = nullptr, uint64_t body_bytes = 0) {
@@ -114,16 +103,14 @@ uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& s
   const UploadOptions options{.scratch = call.gateway.scratch(),
                               .expected_bytes = body_bytes,
                               .threads = threads.count,
-                              .reading = {.max_window_bytes = kMaxWindowBytes},
+                              .reading = {.max_window_bytes = kMaxBodyWindowBytes},
                               .runs_on_node = true};
-  // In memory, since nothing would notice if a disk changed them.
-  const File keys(::memfd_create("remove", MFD_CLOEXEC), "the keys to remove");
-  if (!keys.is_open()) fail(Fault::kUnreachable, "cannot hold the keys to remove: {}", describe_errno(errno));
+  std::string keys;
   for (const std::string& key : job.removed_keys) {
     if (key.find('\n') != std::string::npos) fail(Fault::kUsage, "remove: a key cannot hold a line end");
-    keys.write_at(keys.size(), key + '\n');
+    keys += key + '\n';
   }
-  const RemovalLists removals(one_piece(keys, "the keys to remove"), job.removed_prefixes,
+  const RemovalLists removals(open_text(keys, "the keys to remove"), job.removed_prefixes,
                               {options.scratch, options.reading, kLeastRunMemoryBytes});
   Upload upload(call.client, spec, &removals, options);
   if (body) upload.store(std::move(body), options);

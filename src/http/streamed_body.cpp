@@ -1,5 +1,6 @@
 #include "http/streamed_body.h"
 
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -35,6 +36,16 @@ bool send_all(const File& socket, std::string_view bytes) {
 }
 
 }  // namespace
+
+InputPieces open_text(std::string_view text, const char* name) {
+  auto file = std::make_shared<File>(::memfd_create("text", MFD_CLOEXEC), name);
+  if (!file->is_open()) fail(Fault::kUnreachable, "cannot hold {}: {}", name, describe_errno(errno));
+  file->write_at(0, text);
+  return [file]() -> std::optional<InputPiece> {
+    if (!file->is_open()) return std::nullopt;
+    return InputPiece{std::exchange(*file, {})};
+  };
+}
 
 void stream_body(HttpConnection& connection, uint64_t max_bytes,
                  const std::function<void(InputPieces, uint64_t)>& consume) {

@@ -13,13 +13,15 @@ void rollback(const ApiCall& call) {
   call.refuse_fields();
   const std::optional<std::string> number = call.target.text("version");
   const uint64_t version = number ? VersionName::parse(call.names[0] + "@" + *number).number : 0;
-  call.answer(versions_json(roll_back(call.client, call.names[0], version)));
+  call.answer(
+      versions_json(roll_back(call.client, call.names[0], version, call.target.flag("discard_appended"))));
 }
 
 }  // namespace
 
 std::vector<Route> version_routes() {
-  return {{"GET", "/v1/tables/*/versions", list}, {"POST", "/v1/tables/*/rollback", rollback, {"version"}}};
+  return {{"GET", "/v1/tables/*/versions", list},
+          {"POST", "/v1/tables/*/rollback", rollback, {"version", "discard_appended"}}};
 }
 
 }  // namespace prefixsort

@@ -10,6 +10,10 @@ namespace {
 
 constexpr uint32_t kDefaultKeep = 2;
 
+bool is_append(const pb::Table::Version& version) {
+  return version.last_append() != 0 && version.last_append() == version.number();
+}
+
 Ids numbers_of(const pb::Table& table) {
   Ids numbers;
   for (const pb::Table::Version& version : table.versions()) numbers.push_back(version.number());
@@ -54,19 +58,31 @@ pb::Table::Version find_version(const pb::Table& table, const std::string& name,
   return *found;
 }
 
-void add_version(pb::Table& table, uint64_t job, uint32_t keep) {
+void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec) {
   const pb::Table::Version replaced = current_version(table);
+  const bool follows_append = spec.has_append() && is_append(replaced);
   table.set_last_number(table.last_number() + 1);
-  pb::Table::Version& version = *table.add_versions();
+  pb::Table::Version& version = follows_append ? *table.mutable_versions()->rbegin() : *table.add_versions();
   version.set_number(table.last_number());
   version.set_job(job);
+  version.set_last_append(spec.has_append() ? version.number() : (spec.merge() ? replaced.last_append() : 0));
+  if (follows_append) return;
+  const uint32_t keep = spec.keep();
   version.set_replaced(replaced.number());
   if (const Ids undone = undone_by(replaced); !undone.empty()) *version.mutable_undone() = to_id_set(undone);
   if (keep != 0 || table.keep() == 0) table.set_keep(keep != 0 ? keep : kDefaultKeep);
 }
 
-void roll_back(pb::Table& table, const std::string& name, uint64_t number) {
-  number = find_version(table, name, number != 0 ? number : version_before(table, name)).number();
+void roll_back(pb::Table& table, const std::string& name, uint64_t number, bool discard_appended) {
+  const pb::Table::Version target =
+      find_version(table, name, number != 0 ? number : version_before(table, name));
+  number = target.number();
+  const uint64_t last_append = current_version(table).last_append();
+  if (last_append != 0 && last_append != target.last_append() && !discard_appended) {
+    fail(Fault::kConflict,
+         "version {} of {} lacks lines that were appended; add --discard-appended to lose them", number,
+         name);
+  }
   auto& versions = *table.mutable_versions();
   const auto chosen = std::ranges::find(versions, number, &pb::Table::Version::number);
   std::rotate(chosen, std::next(chosen), versions.end());
@@ -80,10 +96,11 @@ bool is_rolled_back(const pb::Table& table, uint64_t number) {
 bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uint64_t job)>& mirror_state) {
   const int before = table.versions_size();
   bool wants_mirrored = true;
+  uint32_t later = 0;
   for (int at = before - 1; at >= 0; --at) {
     const pb::MirrorState state = mirror_state(table.versions(at).job());
-    const bool stays =
-        before - at <= static_cast<int>(table.keep()) || (wants_mirrored && state == pb::MIRROR_STATE_DONE);
+    const bool stays = later < table.keep() || (wants_mirrored && state == pb::MIRROR_STATE_DONE);
+    later += is_append(table.versions(at)) ? 0 : 1;
     if (state == pb::MIRROR_STATE_DONE || (at == before - 1 && state == pb::MIRROR_STATE_OFF))
       wants_mirrored = false;
     if (!stays) table.mutable_versions()->DeleteSubrange(at, 1);
@@ -102,6 +119,12 @@ void check_version(const pb::Table& table, const std::string& name, uint64_t exp
 
 void check_expectations(const pb::Table& table, const pb::JobSpec& spec) {
   if (spec.has_if_version()) check_version(table, spec.table(), spec.if_version());
+  if (spec.has_append()) return;
+  if (!spec.merge() && !spec.discard_appended() && current_version(table).last_append() != 0) {
+    fail(Fault::kConflict,
+         "table {} has appended lines, which this would replace; use `merge`, or add --discard-appended",
+         spec.table());
+  }
   if (spec.merge() && table.versions().empty())
     fail(Fault::kMissing, "there is no table named {} to merge into; `prefixsort submit` makes one",
          spec.table());

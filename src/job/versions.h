@@ -14,15 +14,19 @@ pb::Table::Version current_version(const pb::Table& table);
 // 0 finds the current one. Throws kMissing.
 pb::Table::Version find_version(const pb::Table& table, const std::string& name, uint64_t number);
 
-// Makes the job's output the current version. A `keep` of 0 leaves that setting as it is.
-void add_version(pb::Table& table, uint64_t job, uint32_t keep);
-// Makes a kept version current: `number`, or for 0 the one that the current one replaced. Throws kMissing.
-void roll_back(pb::Table& table, const std::string& name, uint64_t number);
+constexpr uint64_t kDefaultPartBytes = 256 << 20;
+
+// Makes the job's output the current version. That of an append takes the place of another append's.
+void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec = {});
+// Makes a kept version current: `number`, or for 0 the one that the current one replaced. Throws kMissing,
+// or kConflict if appended lines would go.
+void roll_back(pb::Table& table, const std::string& name, uint64_t number, bool discard_appended = false);
 // False if that version is current, or the current one has come from it through commits alone.
 bool is_rolled_back(const pb::Table& table, uint64_t number);
 
 // Drops the versions beyond `keep` that were current longest ago, and returns whether there were any. But
-// a mirrored version stays until a later one is mirrored, or will never be.
+// a mirrored version stays until a later one is mirrored, or will never be. An append's is not counted, and
+// goes with the one before it.
 bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uint64_t job)>& mirror_state);
 
 // Throws kConflict unless the table is at that version. 0 expects no table.

@@ -6,6 +6,12 @@
 namespace prefixsort {
 namespace {
 
+pb::JobSpec keeping(uint32_t keep) {
+  pb::JobSpec spec;
+  spec.set_keep(keep);
+  return spec;
+}
+
 Ids kept(const pb::Table& table) {
   Ids numbers;
   for (const pb::Table::Version& version : table.versions()) numbers.push_back(version.number());
@@ -15,7 +21,7 @@ Ids kept(const pb::Table& table) {
 // Job N makes version N, and has the Nth state.
 Ids kept_after(const std::vector<pb::MirrorState>& states, uint32_t keep) {
   pb::Table table;
-  for (uint64_t job = 1; job <= states.size(); ++job) add_version(table, job, keep);
+  for (uint64_t job = 1; job <= states.size(); ++job) add_version(table, job, keeping(keep));
   drop_old_versions(table, [&](uint64_t job) { return states.at(job - 1); });
   return kept(table);
 }
@@ -34,10 +40,10 @@ TEST(Versions, TheLastMirroredOneStaysUntilALaterOneIs) {
 
 TEST(Versions, ARollbackReturnsToTheOneThatWasReplaced) {
   pb::Table table;
-  for (uint64_t job = 1; job <= 2; ++job) add_version(table, job, 0);
+  for (uint64_t job = 1; job <= 2; ++job) add_version(table, job);
   roll_back(table, "t", 0);
   EXPECT_THROW(roll_back(table, "t", 0), Error);
-  add_version(table, 3, 0);
+  add_version(table, 3);
   drop_old_versions(table, [](uint64_t) { return kDone; });
   EXPECT_EQ(kept(table), Ids({1, 3})) << "the one that was rolled back goes first";
   roll_back(table, "t", 0);
@@ -49,7 +55,7 @@ TEST(Versions, ARollbackReturnsToTheOneThatWasReplaced) {
 
 TEST(Versions, NoOtherVersionStandsInForTheOneThatWasReplaced) {
   pb::Table table;
-  for (uint64_t job = 1; job <= 3; ++job) add_version(table, job, 1);
+  for (uint64_t job = 1; job <= 3; ++job) add_version(table, job, keeping(1));
   drop_old_versions(table, [](uint64_t job) { return job == 1 ? kDone : pb::MIRROR_STATE_RUNNING; });
   ASSERT_EQ(kept(table), Ids({1, 3}));
   EXPECT_THROW(roll_back(table, "t", 0), Error);

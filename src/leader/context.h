@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/env.h"
+#include "leader/jobs/append_log.h"
 #include "leader/memory_budget.h"
 #include "leader/nodes/node_registry.h"
 #include "leader/records.h"
@@ -14,6 +15,7 @@ struct LeaderContext {
   Records records;
   std::shared_ptr<Mailbox> mailbox;
   KeptDigests digests{records};
+  AppendLog appends{host, records};
   NodeRegistry registry{host, mailbox, records.term().epoch(), &digests};
   const World& world = registry.world();
   NodeCalls& calls = registry.calls();

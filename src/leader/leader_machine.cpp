@@ -130,6 +130,7 @@ void LeaderMachine::turn(int64_t now_ms) {
 void LeaderMachine::weigh_memory(int64_t now_ms) {
   next_weighing_ms_ = now_ms + heartbeat_ms(1);
   forget_lifted_lists(context_.records);
+  context_.appends.drop_old();
   pieces_.sweep(context_.records, now_ms);
   const uint64_t held_bytes = context_.memory.held_bytes();
   // A job reserves only once it has a plan, but takes some while it sorts.
@@ -234,7 +235,13 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
         return record_output_root(context_.records, request.record_output_root(), context_.host.unix_ms());
       });
     case pb::Request::kGetTicket:
-      return answer([&] { return give_ticket(context_.records); });
+      return answer([&] {
+        pb::Ticket ticket = give_ticket(context_.records);
+        ticket.set_appends(context_.appends.ticket());
+        return ticket;
+      });
+    case pb::Request::kFindPosts:
+      return answer([&] { return context_.appends.find(request.find_posts()); });
     default:
       call->refuse({Fault::kUsage, "this node does not know that request; upgrade it"});
   }

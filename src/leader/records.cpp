@@ -23,7 +23,7 @@ const Value& find_named(const std::map<std::string, Value>& named, const char* w
 pb::Table parse_table(std::string_view value) {
   if (value[0] == kTableVersion) return parse<pb::Table>(value.substr(1));
   pb::Table table;
-  add_version(table, ByteReader(value.substr(1)).varint(), 0);
+  add_version(table, ByteReader(value.substr(1)).varint());
   return table;
 }
 
@@ -77,6 +77,7 @@ uint64_t Records::memory_bytes_of(std::string_view key, uint64_t value_bytes) {
   constexpr uint64_t kJobBytes = 700;
   constexpr uint64_t kRepairerBytes = 2500;
   if (key.starts_with("job/")) return kJobBytes + (2 * value_bytes);
+  if (key.starts_with("appended/")) return kEntryBytes + (4 * value_bytes);
   // A kept version has these parsed too.
   if (key.starts_with("manifest/") || key.starts_with("chunks/")) return kRepairerBytes + (6 * value_bytes);
   return kEntryBytes + ((key.starts_with("plan/") || key.starts_with("table/") ? 3 : 1) * value_bytes);

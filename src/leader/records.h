@@ -22,7 +22,7 @@ namespace prefixsort {
 //   dataset/NAME  the id of the load, as a varint
 //   removals/0    Removals     takedown/REQUEST  Takedown
 //   piece/REQUEST/N  TakedownPiece
-//   roots/0       OutputRootList
+//   roots/0       OutputRootList      appended/N    AppendRecord
 //
 // table/NAME is the byte 3 and a Table. Up to release 0.3.0 it was like dataset/NAME, which opens as
 // version 1. Records with lines for every node are stored as the byte 2 and a packed block (format/codec.h).

@@ -136,7 +136,9 @@ std::vector<const pb::JobRecord*> JobHistory::surplus(std::set<uint64_t> in_use)
   // All are listed in one message, where each takes under half of what it does here.
   const uint64_t most_bytes = std::min<uint64_t>(memory_bytes_ / 8, kMaxMessageBytes);
   uint64_t bytes = 0;
+  size_t appends = 0;
   std::erase_if(jobs, [&](const pb::JobRecord* job) {
+    if (job->is_append()) return ++appends <= kBatchJobs;  // they would push out all others
     return (bytes += Records::memory_bytes_of("job/", job->ByteSizeLong())) <= most_bytes;
   });
   return jobs;

@@ -159,7 +159,12 @@ void JobQueue::start(Open& open) {
                      spec.input_kind() != pb::INPUT_UPLOAD;
   const uint64_t base =
       record.base_job() == 0 && record.sequence() != 0 && !begun ? tables_.choose_base(spec) : 0;
-  const bool is_changed = base != 0 || record.unstarted();
+  const bool makes_table = record.is_append() && spec.merge() && base == 0 && record.base_job() == 0;
+  if (makes_table) {
+    record.mutable_spec()->set_merge(false);
+    record.mutable_spec()->mutable_layout()->set_part_bytes(kDefaultPartBytes);
+  }
+  const bool is_changed = base != 0 || record.unstarted() || makes_table;
   try {
     if (record.unstarted()) choose_nodes(record);
   } catch (const Error& error) {
@@ -184,6 +189,8 @@ void JobQueue::start_jobs() {
   size_t working = 0;
   size_t waiting_with_plans = 0;
   for (Open& open : open_) {
+    // An append is short, and takes no place.
+    if (open.run && context_.records.job(open.job).is_append()) continue;
     // A job that waits for an absent node holds up only its own table, and must then queue again. One that
     // has a plan cannot, so only a few of those are left uncounted.
     if (open.run && open.run->has_plan()) {
@@ -203,10 +210,11 @@ void JobQueue::start_jobs() {
   const unsigned places = queued.empty() ? 0 : context_.memory.jobs_at_once();
   for (const auto& [record, open] : queued) {
     // One place is kept for an urgent job.
-    if (working >= places + (record->spec().priority() > 0 ? 1 : 0)) return;
+    const bool is_append = record->is_append();
+    if (!is_append && working >= places + (record->spec().priority() > 0 ? 1 : 0)) continue;
     if (!open->run && job_ahead_of(*record) != 0) continue;
     open->run ? open->run->set_place(true) : start(*open);
-    ++working;
+    working += is_append ? 0 : 1;
   }
 }
 
@@ -300,7 +308,7 @@ void JobQueue::advance(int64_t now_ms) {
 }
 
 TableManager::Jobs JobQueue::jobs_in_use() const {
-  TableManager::Jobs jobs{.open = loading_, .running = busy()};
+  TableManager::Jobs jobs{.open = loading_};
   jobs.open.insert(last_counts_.jobs().begin(), last_counts_.jobs().end());
   for (const uint64_t load : loading_) {
     if (const uint64_t base = context_.records.job(load).offered_base(); base != 0)
@@ -309,6 +317,8 @@ TableManager::Jobs JobQueue::jobs_in_use() const {
   for (const Open& open : open_) {
     jobs.open.insert(open.job);
     const pb::JobRecord& record = context_.records.job(open.job);
+    // Appends never end, so no mirror waits for them.
+    jobs.running |= !record.is_append() && (!open.run || !open.run->waiting());
     jobs.read.insert(record.base_job());
     for (const uint64_t load : context_.records.loads_of(record)) jobs.read.insert(load);
     if (open.run && open.run->uses_base()) jobs.updated.insert(record.base_job());
@@ -357,6 +367,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   if (const uint64_t earlier = find_request(request.spec()); earlier != 0) return accepted(earlier);
   pb::JobRecord record = new_record(job);
   record.set_loading_for(request.spec().table());
+  record.set_is_append(request.spec().has_append());
   *record.mutable_loader_patience() = request.patience();
   check_on_arrival(context_.records, request.spec());
   check_expected_version(record, request.spec());
@@ -479,6 +490,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   try {
     choose_input(record, upload);
     check_expected_version(record, spec);
+    context_.appends.check(spec.append());
     check_memory(spec, request.upload());
   } catch (const Error& error) {
     // The upload was whole, so the verdict is kept with the spec, and holds for its request id.
@@ -576,6 +588,7 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
 pb::JobList JobQueue::list() {
   pb::JobList list;
   for (const pb::JobRecord* record : oldest_first(context_.records)) {
+    if (record->is_append() && record->state() > pb::JOB_RUNNING) continue;
     const bool has_failed_upload = record->state() == pb::JOB_FAILED && !record->loading_for().empty();
     if (record->has_spec() || record->state() == pb::JOB_LOADING || has_failed_upload)
       *list.add_jobs() = view(record->id(), false);

@@ -200,6 +200,10 @@ void JobRun::commit(const Scheduler& scheduler) {
     change.put("files", record_.id(), *files);
   }
   record_.set_version(job_.tables.add_version(record_, change));
+  if (record_.is_append()) {
+    context_.appends.add(record_, change);
+    record_.mutable_spec()->mutable_append()->Clear();
+  }
   end(pb::JOB_COMMITTED, "", std::move(change));
 }
 

@@ -79,7 +79,7 @@ void roll_back_once(Records& records, const pb::Rollback& request) {
   write_once(records, request.request(), request.ticket(), [&] {
     const std::string& name = request.name();
     pb::Table table = records.table(name);
-    roll_back(table, name, request.version());
+    roll_back(table, name, request.version(), request.discard_appended());
     if (current_version(table).number() == current_version(records.table(name)).number())
       return Records::Change();
     return mark_open_jobs(records, name, &pb::JobRecord::set_table_rolled_back).put_table(name, table);
@@ -97,6 +97,7 @@ void check_table(const Records& records, const pb::JobSpec& spec) {
 
 // A new table of the same name counts its versions from 1 again, so a number could be met by chance.
 void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec) {
+  if (job.is_append() && job.base_job() == 0) return;  // it goes on top of whatever it finds
   if (job.table_removed() && spec.if_version() != 0) {
     fail(Fault::kConflict, "table {} was removed after the job was submitted, but version {} was expected",
          spec.table(), spec.if_version());

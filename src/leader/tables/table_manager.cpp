@@ -244,7 +244,7 @@ void TableManager::drop_old_versions() {
 uint64_t TableManager::add_version(const pb::JobRecord& job, Records::Change& change) {
   const pb::JobSpec& spec = job.spec();
   pb::Table table = context_.records.table_or_empty(spec.table());
-  prefixsort::add_version(table, job.id(), spec.keep());
+  prefixsort::add_version(table, job.id(), spec);
   prefixsort::drop_old_versions(table, [&](uint64_t other) {
     return other == job.id() ? mirror_state_at_commit(job) : mirror_state(context_.records.job(other));
   });
@@ -404,7 +404,12 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
     }
   }
   Ids reported = context_.records.jobs_with("report");
-  std::erase_if(reported, [&](uint64_t job) { return !dead(job); });
+  std::erase_if(reported, [&](uint64_t job) {
+    if (!dead(job)) return true;
+    const bool is_append = context_.records.job(job).is_append();
+    if (is_append) change.drop("report", job).drop("closing", job);
+    return is_append;
+  });
   std::ranges::sort(reported, std::greater(),
                     [&](uint64_t job) { return context_.records.job(job).ended_unix_ms(); });
   uint64_t reports_bytes = 0;

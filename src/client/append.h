@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/upload.h"
+
+// An append is a merge of one or more *posts*. A small post goes to the leader's node, which commits all that
+// wait as one: see node/uploads/appender.h. A large one is a merge by itself. Every post has an id, by which
+// the leader commits it only once: see leader/jobs/append_log.h.
+namespace prefixsort {
+
+constexpr size_t kMostSmallPostBytes = 1 << 20;
+
+struct AppendRequest {
+  std::string table;
+  std::string request_id;  // may be empty
+  bool unique = false;     // as `merge -u`
+  int64_t patience_ms = 0;
+  bool waits_for_room = false;  // if too many posts are waiting. Otherwise that throws
+};
+
+struct Appended {
+  uint64_t lines = 0;
+  uint64_t version = 0;
+};
+
+LineBatches read_batches(InputPieces pieces, const LineReaderOptions& options);
+
+// Returns once the lines are committed. If it throws, they are all there or all absent.
+Appended append_lines(ClusterClient& client, const AppendRequest& request, const LineBatches& batches,
+                      const UploadOptions& options);
+
+pb::JobSpec append_spec(const std::string& table, bool unique);
+// Submits the upload of an append, and returns its version. If it throws, `find_posts` tells more.
+uint64_t commit_append(ClusterClient& client, Upload& upload, const pb::Posts& posts);
+pb::PostStates find_posts(ClusterClient& client, const pb::Posts& posts);
+// The version that has the post, or 0 if none has yet. Throws if it can never be committed.
+uint64_t version_with(ClusterClient& client, const pb::PostStates::State& state);
+
+}  // namespace prefixsort
