@@ -37,14 +37,19 @@ void damage_one_call(TestChannel& channel, size_t number, std::mt19937_64& rando
 }
 
 template <typename Run>
-void fuzz_calls(const Run& run) {
+void fuzz_calls(const Run& run, bool are_packed = false) {
   size_t refused = 0;
   for (uint64_t seed = 0; seed < 40; ++seed) {
     std::mt19937_64 random(seed);
     Origins origins(3);
     for (const std::string& key : awkward_keys(seed, 40)) ++origins[random() % 3][key];
+    if (are_packed && seed % 2 == 0) origins = cdx_origins(seed);
     TestExchange exchange(origins, seed);
     exchange.options.bounds = awkward_bounds(origins, seed);
+    if (are_packed) {
+      exchange.options.packing = {.model = cdx_model(), .whole_keys = seed % 4 > 0, .long_heads = true};
+      exchange.pack_runs(origins, awkward_splitters(keys_within(origins), seed, 8));
+    }
     const auto pulled = exchange.pull();
     TestChannel whole = exchange.channel();
     run(exchange, whole, pulled);
@@ -64,6 +69,10 @@ void fuzz_calls(const Run& run) {
 
 TEST(Fuzz, Pulls) {
   fuzz_calls([](TestExchange& exchange, TestChannel& channel, const auto&) { exchange.pull(channel); });
+}
+
+TEST(Fuzz, PullsOfBlocks) {
+  fuzz_calls([](TestExchange& exchange, TestChannel& channel, const auto&) { exchange.pull(channel); }, true);
 }
 
 TEST(Fuzz, Rebuilds) {

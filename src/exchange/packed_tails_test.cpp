@@ -1,35 +1,9 @@
 // Jobs whose CDX lines travel with packed tails.
 #include "exchange/planning/training.h"
 #include "exchange/test_exchange.h"
-#include "format/test_models.h"
 
 namespace prefixsort {
 namespace {
-
-// Captures that tie until their path, their timestamp, their URL or their end, and some odd bytes.
-Origins cdx_origins(uint64_t seed) {
-  std::mt19937_64 random(seed);
-  Origins origins(1 + (random() % 5));
-  for (int left = 300; left > 0; --left) {
-    const std::string path = fmt::format("/a/long/way/down/{}", random() % 40);
-    std::string key =
-        fmt::format("org,example){} 2024010112000{} http://{}example.org{} ", path, random() % 2,
-                    random() % 2 == 0 ? "www." : "", random() % 8 == 0 ? "/other" : path);
-    if (random() % 8 == 0) key.insert(random() % key.size(), 1, static_cast<char>(0xfd + (random() % 3)));
-    ++origins[random() % origins.size()][key + random_text(random, random() % 2 * (seed % 3 == 0 ? 900 : 2))];
-  }
-  return origins;
-}
-
-const std::shared_ptr<const KeyModel>& cdx_model() {
-  static const auto model = [] {
-    KeyCounts keys;
-    for (uint64_t seed = 1; seed < 30; seed += 3) keys.merge(keys_within(cdx_origins(seed)));
-    return model_of(keys);
-  }();
-  EXPECT_TRUE(Packing{.model = model}.has_tail_code());
-  return model;
-}
 
 TEST(PackedTails, ArriveUnchangedAndInFewerBytes) {
   std::array<size_t, 2> sent_bytes{};

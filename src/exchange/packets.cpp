@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxStreamBytes = kMaxPacketBytes + kMaxKeyBytes + 64;
 constexpr uint64_t kWantedThousandths = 400;  // of its nominal size, that a packet should pack to
+constexpr char kBlocksHeader = 1;
 
 const TextModel* words_of(const KeyModel* model) {
   return model != nullptr && model->codes().words ? &*model->codes().words : nullptr;
@@ -50,13 +51,10 @@ constexpr size_t kMostSpareEnds = 64;
   return count;
 }
 
-// A call costs the same CPU whatever it carries, so packets are sized by what is left of them. Large ones use
-// a link less well, but a node that has given up its model is short of CPU.
+// A call costs the same CPU whatever it carries, so packets are sized by what is left of them.
 size_t unpacked_bytes(size_t packet_bytes, Codec codec, const TextModel* model) {
   if (model == nullptr || codec == Codec::kNone) return packet_bytes;
-  const size_t bytes = codec == Codec::kBalanced ? 2 * packet_bytes
-                                                 : packet_bytes * kWantedThousandths /
-                                                       std::max<uint64_t>(model->usual_thousandths(), 1);
+  const size_t bytes = packet_bytes * kWantedThousandths / std::max<uint64_t>(model->usual_thousandths(), 1);
   return std::max(packet_bytes, std::min({bytes, 4 * packet_bytes, kMaxPacketBytes / 2}));
 }
 
@@ -143,7 +141,19 @@ void PacketWriter::add_pieces(std::string_view packet) {
   }
 }
 
+void PacketWriter::add_block(std::string_view block) {
+  if (blocks_.size() + kMaxVarintBytes + block.size() > piece_bytes_) {
+    add_pieces(blocks_);
+    blocks_.clear();
+  }
+  blocks_.reserve(piece_bytes_);
+  if (blocks_.empty()) blocks_ += kBlocksHeader;
+  append_varint(blocks_, block.size());
+  blocks_ += block;
+}
+
 void PacketWriter::finish() {
+  add_pieces(blocks_);
   if (records_ > 0) flush();
   packets_.seal();
 }
@@ -160,6 +170,25 @@ std::string_view PacketReader::join_pieces(std::string& joined) {
   if (joined.size() != bytes) fail(Fault::kCorrupt, "a packet's pieces do not add up");
   return joined;
 }
+
+bool PacketReader::has_blocks() {
+  if (records_ > 0 || !packets_.more()) return false;
+  ByteReader first(ByteReader(packets_.fields()).sized());
+  if (const uint64_t header = first.varint(); header != 0) return header == kBlocksHeader;
+  first.varint();
+  return first.varint() == kBlocksHeader;
+}
+
+std::optional<std::string_view> PacketReader::next_block() {
+  if (blocks_.done()) {
+    if (!packets_.more()) return std::nullopt;
+    blocks_ = ByteReader(join_pieces(joined_blocks_));
+    if (blocks_.varint() != kBlocksHeader) fail(Fault::kCorrupt, "an origin sent records among its blocks");
+  }
+  return blocks_.sized();
+}
+
+const KeyModel& PacketReader::model() const { return model_ != nullptr ? *model_ : *KeyModel::none(); }
 
 bool PacketReader::has_tail_code() const { return model_ != nullptr && model_->codes().tails; }
 

@@ -22,6 +22,10 @@ namespace prefixsort {
 //   packet = 2 x records + has tails | if so: their count, sized column |
 //            sized packed flag bits | sized packed varints | packed LF-ended texts
 //
+// The slices of a packed run (origin/packed_run.h) have no records, but stored blocks or parts of them:
+//
+//   packet = 1 | each of those, sized
+//
 // A packet is one record of a spill buffer, and one reply. But one that a long key has swollen goes in
 // pieces, since many replies are in memory at once. The first piece starts with 0 and the packet's size.
 class PacketWriter {
@@ -50,6 +54,8 @@ class PacketWriter {
     if (open_bytes() >= packet_bytes_) [[unlikely]]
       flush();
   }
+  // In place of all records.
+  void add_block(std::string_view block);
   void finish();
 
   // No less than what the records so far will cost on the socket.
@@ -80,6 +86,7 @@ class PacketWriter {
   size_t tail_weight_ = 0;  // as much text as would pack to their size
   ByteBuffer key_;
   ByteBuffer packed_tail_;
+  std::string blocks_;
   size_t records_ = 0;
   uint64_t flushed_cost_bytes_ = 0;
 };
@@ -107,6 +114,11 @@ class PacketReader {
   // Appends the rest of a key to its known bytes. Returns its packed tail, which is empty if it came without.
   Padded take_rest(KeyBuffer& key);
 
+  // If so, it has these in place of records. Each lasts until the next call.
+  bool has_blocks();
+  std::optional<std::string_view> next_block();
+  const KeyModel& model() const;
+
  private:
   bool load();
   void load_tails(ByteReader& packet);
@@ -123,6 +135,8 @@ class PacketReader {
   size_t tail_count_ = 0;
   ByteBuffer key_;
   ByteBuffer packed_tail_;
+  std::string joined_blocks_;
+  ByteReader blocks_;
   ByteReader number_fields_;
   std::vector<uint32_t> line_ends_;  // of `texts_`, after -1
   size_t line_ = 0;

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "exchange/packets.h"
@@ -81,6 +82,28 @@ class HeadWish {
   size_t sum_ = 0;  // fading, over about that many keys
 };
 
+constexpr uint64_t kMostCountedRepeats = 1 << 20;  // keeps sums far from overflow
+
+// What a slice's keys earn if they are sent whole, and if all of their heads (tails/tail_code.h) are.
+struct SliceEarnings {
+  // `proven` is the key's distinguishing prefix within the slice.
+  [[gnu::always_inline]] void add(uint64_t count, size_t proven, std::optional<size_t> head_bytes) {
+    const uint64_t earned = proven * std::min(count, kMostCountedRepeats) * 15 / 8;
+    for_keys += earned;
+    // A tie at h bytes earns 15/8 (h + 1), of which its step and that step's framing take 5 + 3/8 h.
+    for_heads += head_bytes
+                     ? std::min(earned, ((*head_bytes * 3 / 2) - 4) * std::min(count, kMostCountedRepeats))
+                     : earned;
+  }
+  void operator+=(const SliceEarnings& other) {
+    for_keys += other.for_keys;
+    for_heads += other.for_heads;
+  }
+
+  uint64_t for_keys = 0;
+  uint64_t for_heads = 0;
+};
+
 // Decides how much of each key one slice sends as head. What must be sent pays for itself out of the
 // distinguishing prefix that it proves, unless that is very short. Anything more is paid from what is left.
 // Both functions return how many bytes of `unsent` to send. `spent` is the cost of all sent so far.
@@ -99,25 +122,29 @@ class SliceBudget {
 
   // Half a byte for each proven one is held back: for the planner, the first tie and its framing.
   void earn_first_head(uint64_t count, size_t proven) {
-    earned_ += proven * std::min(count, kCountLimit) * 3 / 2;
+    earned_ += proven * std::min(count, kMostCountedRepeats) * 3 / 2;
   }
 
   // More of a head that is tied at `sent` bytes, which proves one byte more than that. Each cut costs
   // a round and packs worse, so it takes all of its key if its share among the `asks_left` nearly allows.
+  // A head that has yet to reach its proven prefix does so now.
   size_t next_head(std::string_view unsent, size_t sent, size_t proven, uint64_t asks_left, uint64_t spent) {
-    earned_ += (sent + 1 - proven) * 15 / 8;
-    const size_t least = least_growth_bytes(sent);
+    if (unsent.empty()) return 0;
+    earned_ += (std::max(sent + 1, proven) - std::min(sent + 1, proven)) * 15 / 8;
+    const size_t least = std::max(least_growth_bytes(sent), proven - std::min(proven, sent));
     const uint64_t all = surplus(least, spent);
     const uint64_t share = std::min<uint64_t>(all / asks_left, 128 + (sent * sent / 4));
     return extend(unsent, least, unsent.size() <= least + (2 * share) ? unsent.size() : share / 2, all);
   }
 
   // A key that goes whole is never tied, so only the planner's share of its prefix is held back.
-  void whole_key(uint64_t count, size_t proven) { earned_ += proven * std::min(count, kCountLimit) * 15 / 8; }
+  void whole_key(uint64_t count, size_t proven) {
+    earned_ += proven * std::min(count, kMostCountedRepeats) * 15 / 8;
+  }
+  void earn(uint64_t bytes) { earned_ += bytes; }
   bool covers(uint64_t spent) const { return spent <= earned_; }
 
  private:
-  static constexpr uint64_t kCountLimit = 1 << 20;  // keeps the sum far from overflow
   static constexpr uint64_t kRecordBytes = 3;
 
   uint64_t surplus(size_t least, uint64_t spent) const {

@@ -23,6 +23,7 @@ class TestChannel : public SliceChannel {
     size_t packet_bytes = 0;
     pb::SliceRequest opening;  // for fingerprints
     std::string secret;
+    std::map<size_t, StoredSlice> stored;  // by position; the others come from the sources
   };
 
   TestChannel(const std::vector<SourceRuns>& sources, SpillBudget& budget, Options options)
@@ -40,7 +41,9 @@ class TestChannel : public SliceChannel {
     const auto [entry, fresh] =
         origins_.try_emplace(call.position, budget_, options_.packing, options_.packet_bytes);
     OriginSlice& origin = entry->second;
-    if (fresh) {
+    if (fresh && call.request.step() == pb::SliceRequest::HEADS && options_.stored.contains(call.position)) {
+      origin.open(options_.stored[call.position]);
+    } else if (fresh) {
       pb::SliceRequest opening = options_.opening;
       opening.set_step(call.request.step());
       origin.open(opening, sources_[call.position],

@@ -6,8 +6,10 @@
 #include <set>
 
 #include "base/test_folder.h"
+#include "exchange/origin/packed_run.h"
 #include "exchange/owner/range_pull.h"
 #include "exchange/test_channel.h"
+#include "format/test_models.h"
 #include "strings/test_keys.h"
 
 namespace prefixsort {
@@ -66,6 +68,58 @@ inline std::string random_text(std::mt19937_64& random, size_t bytes) {
   return text;
 }
 
+// Captures that tie until their path, their timestamp, their URL or their end, and some odd bytes.
+inline Origins cdx_origins(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Origins origins(1 + (random() % 5));
+  for (int left = 300; left > 0; --left) {
+    const std::string path = fmt::format("/a/long/way/down/{}", random() % 40);
+    std::string key =
+        fmt::format("org,example){} 2024010112000{} http://{}example.org{} ", path, random() % 2,
+                    random() % 2 == 0 ? "www." : "", random() % 8 == 0 ? "/other" : path);
+    if (random() % 8 == 0) key.insert(random() % key.size(), 1, static_cast<char>(0xfd + (random() % 3)));
+    if (seed % 3 == 0 && random() % 8 == 0)
+      ++origins[random() % origins.size()][key.substr(0, key.find("http"))];
+    ++origins[random() % origins.size()][key + random_text(random, random() % 2 * (seed % 3 == 0 ? 900 : 2))];
+  }
+  return origins;
+}
+
+inline const std::shared_ptr<const KeyModel>& cdx_model() {
+  static const auto model = [] {
+    KeyCounts keys;
+    for (uint64_t seed = 1; seed < 30; seed += 3) keys.merge(keys_within(cdx_origins(seed)));
+    return model_of(keys);
+  }();
+  EXPECT_TRUE(Packing{.model = model}.has_tail_code());
+  return model;
+}
+
+inline void pack_in_buckets(const KeyCounts& keys, std::mt19937_64& random, RunPacker& packer) {
+  const std::vector<Entry> entries = entries_of(keys);
+  const size_t mean_entries = size_t{1} << (random() % 10);
+  uint64_t ordinal = 0;
+  for (size_t at = 0, number = 0; at < entries.size(); ++number) {
+    const Entry& first = entries[at];
+    const uint64_t copies = first.count > 3 ? first.count : 1;
+    std::string text;
+    std::vector<KeyRef> places;
+    do {
+      for (uint64_t left = entries[at].count / copies; left > 0; --left)
+        places.emplace_back(text.size(), entries[at].key.size());
+      text += entries[at++].key;
+    } while (copies == 1 && at < entries.size() && entries[at].count <= 3 && random() % mean_entries != 0);
+    text.append(kTextPaddingBytes, '\0');
+    SortedBucket bucket{number,
+                        std::exchange(ordinal, ordinal + (copies * places.size())),
+                        first.key.substr(0, number == 0 ? 0 : first.lcp + 1 + (random() % 3)),
+                        random() % (first.lcp + 1),
+                        {text.data(), places},
+                        copies};
+    packer.add(bucket);
+  }
+}
+
 // The seed chooses the codec, the size of packets, and how much must spill.
 class TestExchange {
  public:
@@ -91,6 +145,27 @@ class TestExchange {
   ~TestExchange() { EXPECT_EQ(budget.free_bytes, budget_bytes_) << "spill buffers kept some of the budget"; }
 
   TestChannel channel() { return {sources, budget, options}; }
+
+  // Gives each source one packed run in place of its others, and chooses a range. Some sources forget where
+  // their slice lies, as after a restart.
+  void pack_runs(const Origins& origins, KeyList splitters) {
+    Plan plan{pb::SharedPlan()};
+    plan.splitters = std::move(splitters);
+    plan.packing = options.packing;
+    const size_t range = random_() % (plan.splitters.size() + 1);
+    options.bounds = Bounds::of_range(plan.splitters, range);
+    for (size_t at = 0; at < origins.size(); ++at) {
+      const Path path = folder.new_path();
+      SliceTable table;
+      RunPacker packer(path, {.plan = &plan, .read_bytes = random_() % 999, .tiny = random_() % 2 == 0},
+                       table);
+      pack_in_buckets(origins[at], random_, packer);
+      packer.finish();
+      sources[at].clear();
+      sources[at].push_back(open(path));
+      if (const auto slice = table.find(plan, range); slice && at % 4 != 3) options.stored[at] = *slice;
+    }
+  }
 
   // `settled` is called once the order is final.
   Pulled pull(TestChannel& channel, const Ids& covers = {}, const std::function<void()>& settled = [] {}) {

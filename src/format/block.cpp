@@ -19,4 +19,17 @@ size_t verify_block(std::string_view stored_blocks, uint64_t seed) {
   return stored_blocks.size() - fields.rest().size();
 }
 
+std::string_view tails_of_block(std::string_view stored_block) {
+  ByteReader fields(stored_block);
+  take_record<uint32_t>(fields);
+  return ByteReader(fields.sized()).sized();
+}
+
+std::string block_without_tails(std::string_view stored_block) {
+  const std::string_view columns(tails_of_block(stored_block).end(), stored_block.end());
+  std::string block(sizeof(uint32_t), '\0');
+  append_varint(block, 1 + columns.size());
+  return std::move(block.append(1, '\0').append(columns));
+}
+
 }  // namespace prefixsort

@@ -3,6 +3,7 @@
 
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "strings/entry.h"
@@ -12,7 +13,7 @@ namespace prefixsort {
 // About how many KB of text a block holds, without what LCPs cover. Readers need not know it.
 enum class BlockScale : uint8_t {
   kSmall = 4,   // for files: a few KB, in which a key is found in some microseconds
-  kLarge = 64,  // for streams, which are only read in order
+  kLarge = 32,  // for runs, which are read in order
 };
 
 // No block is longer than this, stored or unpacked.
@@ -22,5 +23,18 @@ constexpr size_t kMostBlockBytes = kMaxKeyBytes + (512 << 10);
 size_t size_of_block(std::string_view stored_blocks);
 // The same, but it also verifies the checksum. `seed` is the one that the block was finished with.
 size_t verify_block(std::string_view stored_blocks, uint64_t seed = 0);
+
+// Of a block whose model packs tails: their column, and the block without it and with no valid checksum.
+std::string_view tails_of_block(std::string_view stored_block);
+std::string block_without_tails(std::string_view stored_block);
+
+// A block, and what a file's index says of it.
+struct PackedBlock {
+  std::string stored;
+  std::string separator;
+  uint64_t keys = 0;
+  uint64_t text_bytes = 0;
+  size_t longest_key_bytes = 0;
+};
 
 }  // namespace prefixsort

@@ -45,7 +45,7 @@ void BlockIterator::load(std::string_view stored_blocks, std::string_view base) 
   const Padded tails(tails_ ? body.sized() : "");
   unpack_columns(body);
   const Extent extent = list_rows(base.size());
-  if (tails_) tails_->open(tails, extent.tails);
+  if (tails_) tails_->open(tails, tails.empty() && gives_ == Gives::kHeads ? 0 : extent.tails);
 
   const Row& first = rows()[0];
   base_ = base.substr(0, first.lcp);

@@ -19,7 +19,8 @@ namespace prefixsort {
 class BlockIterator {
  public:
   // With kHeads, entries hold only heads and the LCPs of those, which is all that a merge needs until two are
-  // equal. If the model packs no tails, a head is the whole key.
+  // equal. If the model packs no tails, a head is the whole key. Such an iterator also reads a block whose
+  // tails have been taken out.
   enum class Gives : uint8_t { kKeys, kHeads };
 
   explicit BlockIterator(std::shared_ptr<const KeyModel> model, Gives gives = Gives::kKeys);
@@ -28,6 +29,11 @@ class BlockIterator {
   // (see BlockBuilder::add). That entry's LCP is with the key at which the iterator stood, which may itself
   // be the base: `load(block, entry().key)`.
   void load(std::string_view stored_blocks, std::string_view base = {});
+  // The same for blocks that follow each other, of which only the first needs `base`. False if there is none.
+  bool load_next(std::optional<std::string_view> block, std::string_view base) {
+    if (block) load(*block, entries_ == 0 ? base : entry_.key);
+    return block.has_value();
+  }
   // Forgets the block, but keeps the entry.
   void unload() { entries_ = 0; }
 
@@ -53,7 +59,8 @@ class BlockIterator {
   // The sum of the counts of the entries before that number.
   uint64_t keys_before(size_t number) const;
 
-  // Of the entry. Both last until the next move. The tail is empty if there is none.
+  // Of the entry. The texts last until the next move. The tail is empty if there is none.
+  bool has_tail() const { return rows()[number_].tail != kNoTail; }
   Padded whole_key();
   Padded packed_tail();
 

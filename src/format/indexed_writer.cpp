@@ -38,9 +38,23 @@ void IndexedWriter::end_block(uint64_t offset, std::string& out) {
   const size_t start = out.size();
   builder_.finish(out, block_.ordinal);
   prove(std::string_view(out).substr(start));
+  index_block(offset, out.size() - start, out);
+}
+
+void IndexedWriter::add_block(const PackedBlock& block, uint64_t offset, std::string& out) {
+  invariant(builder_.empty(), "a block is added between two others");
+  start_block(block.separator);
+  block_.keys = block.keys;
+  block_.text_bytes = block.text_bytes;
+  head_.longest_key_bytes = std::max(head_.longest_key_bytes, block.longest_key_bytes);
+  index_block(offset, block.stored.size(), out += block.stored);
+}
+
+// The block is the last `bytes` of `out`.
+void IndexedWriter::index_block(uint64_t offset, size_t bytes, std::string& out) {
   const uint64_t end_of_last = std::exchange(block_.offset, offset) + block_.bytes;
-  block_.bytes = out.size() - start;
-  head_.digest = BlockIndex::digest_with(std::string_view(out).substr(start), head_.digest);
+  block_.bytes = bytes;
+  head_.digest = BlockIndex::digest_with(std::string_view(out).substr(out.size() - bytes), head_.digest);
   ++head_.blocks;
   append_measures(end_of_last, block_, coded_page_);
   block_.ordinal += std::exchange(block_.keys, 0);

@@ -29,6 +29,8 @@ class IndexedWriter {
     builder_.add<Text>(entry, packed_tail);
   }
   void end_block(uint64_t offset, std::string& out);
+  // In place of those two. Whoever packed the block sees to its proof.
+  void add_block(const PackedBlock& block, uint64_t offset, std::string& out);
   // Returns the top level.
   std::string finish(uint64_t offset, std::string& out);
 
@@ -42,6 +44,7 @@ class IndexedWriter {
   }
   void prove(std::string_view block);
   void start_block(std::string_view separator);
+  void index_block(uint64_t offset, size_t bytes, std::string& out);
   void start_page(std::string_view separator);
   void end_page(uint64_t offset, std::string& out);
 

@@ -61,6 +61,10 @@ class KeyFileWriter {
     block_.add<Text>(entry);
     if (block_.is_full()) end_block();
   }
+  // In place of `add`, for version 5: a block that the file's model has packed, finished with its first
+  // ordinal. It is not decoded again. Returns its offset.
+  uint64_t add_block(const PackedBlock& block);
+  uint64_t written_bytes() const;  // that the medium has been given
   // Appends a record of at most 4 MiB to a section, at any time before `finish`. Stored as given.
   void add_record(Section section, std::string_view record);
   // Writes the index and footer. Does not sync.
@@ -111,6 +115,8 @@ class KeyFile {
   const BlockIndex& index() const;
   // The empty model for older versions.
   const std::shared_ptr<const KeyModel>& key_model() const;
+  // Of a run's blocks, as its writer noted it. 0 up to release 0.6.0.
+  uint64_t run_digest() const;
 
   // The rest is only for versions 1 to 4 (legacy/slotted_blocks.cpp).
   std::string first_key(uint64_t block) const;
@@ -126,8 +132,6 @@ class KeyFile {
   uint64_t block_of_ordinal(uint64_t ordinal) const;
   // Reads the block into `buffer`, which only grows, and checks it. A tight block comes as an ordinary one.
   std::string_view view_block(uint64_t block, std::string& buffer) const;
-  // Of a run's blocks, as its writer noted it. 0 up to release 0.6.0, and for other files.
-  uint64_t run_digest() const;
 
  private:
   friend class BlockReader;

@@ -154,6 +154,15 @@ void KeyFileWriter::add_indexed(const Entry& entry, Padded packed_tail) {
 template void KeyFileWriter::add_indexed<std::string_view>(const Entry&, Padded);
 template void KeyFileWriter::add_indexed<Padded>(const Entry&, Padded);
 
+uint64_t KeyFileWriter::add_block(const PackedBlock& block) {
+  const uint64_t offset = state_->offset();
+  state_->indexed->add_block(block, offset, state_->pending);
+  state_->write_if_due();
+  return offset;
+}
+
+uint64_t KeyFileWriter::written_bytes() const { return state_->written_bytes; }
+
 void KeyFileWriter::start_block(const Entry& first) {
   if (state_->options.signpost_bytes > 0) state_->signposts.add(state_->lists[kBlockList].slots, first);
 }

@@ -90,6 +90,7 @@ bool FingerprintedSlice::open(const Keys& keys, const Terms& terms, SpillBuffer&
   constexpr uint64_t kBytesPerKey = sizeof(Hash128) + sizeof(RunKey) + (2 * sizeof(uint64_t));
   const uint64_t list_keys =
       std::clamp<uint64_t>(scratch_.budget().merge_bytes / kBytesPerKey, 64, kMostHashes);
+  if (std::ranges::any_of(keys.runs, &KeyFile::is_indexed)) return false;  // a first night's
   runs_ = keys.runs;
   KeyHasher hasher(terms.secret);
   std::vector<RunKey> listed;

@@ -17,6 +17,10 @@ template <typename Text = Padded>
   end_with_count(out, entry.count);
 }
 
+[[noreturn]] void fail_on_ask() {
+  fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
+}
+
 bool has_cdx_lines(const Packing& packing) { return packing.long_heads || packing.has_tail_code(); }
 
 }  // namespace
@@ -31,7 +35,11 @@ OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_byt
 
 void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
                        std::string_view secret, const Preface& preface) {
-  if (request.step() == pb::SliceRequest::HEADS) return open_heads(runs, bounds);
+  if (request.step() == pb::SliceRequest::HEADS) {
+    if (!packing_.whole_keys || !try_whole_keys({runs, bounds}, bounds.from, local_))
+      open_heads([&] { return SliceCursor(runs, bounds); }, bounds.from, packing_.long_heads);
+    return;
+  }
   if (request.step() == pb::SliceRequest::FINGERPRINTS &&
       fingerprinted_.emplace(scratch_).open({runs, bounds}, {secret, request.modulus(), request.most_keys()},
                                             reply_)) {
@@ -43,7 +51,31 @@ void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, 
   const bool rebuilds = request.step() == pb::SliceRequest::WHOLE;
   if (rebuilds) packing_ = {packing_.codec};  // a rebuild may outlive the job's plan
   // Its keys are no sorting bytes, and the owner of an update has paid beforehand.
-  try_whole_keys(runs, bounds, rebuilds ? std::string_view() : bounds.from, true, preface);
+  try_whole_keys({runs, bounds}, rebuilds ? std::string_view() : bounds.from, true, preface);
+}
+
+void OriginSlice::open(StoredSlice slice) {
+  whole_keys_ = last_step_ = (packing_.whole_keys || slice.notes.extents.empty()) && try_blocks(slice, true);
+  if (whole_keys_) return;
+  const bool tries_heads = packing_.has_tail_code() && slice.notes.can_send_heads();
+  if (tries_heads && try_blocks(slice, false)) {
+    stored_ = std::move(slice);
+    return;
+  }
+  slice_budget_ = {};
+  open_heads([&] { return StoredSliceCursor(slice); }, slice.lower_bound,
+             packing_.long_heads && !tries_heads);
+}
+
+bool OriginSlice::try_blocks(const StoredSlice& slice, bool with_tails) {
+  PacketWriter out = start_reply();
+  for (SliceBlocks blocks(slice); const auto block = blocks.next();)
+    with_tails ? out.add_block(*block) : out.add_block(block_without_tails(*block));
+  out.finish();
+  spent_bytes_ = out.cost_bytes();
+  slice_budget_ = {};
+  slice_budget_.earn(with_tails ? slice.notes.earnings.for_keys : slice.notes.earnings.for_heads);
+  return local_ || slice_budget_.covers(spent_bytes_);
 }
 
 PacketWriter OriginSlice::start_reply() {
@@ -53,14 +85,13 @@ PacketWriter OriginSlice::start_reply() {
 }
 
 // What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
-bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before,
-                                 bool is_paid, const Preface& preface) {
+bool OriginSlice::try_whole_keys(SliceCursor cursor, std::string_view before, bool is_paid,
+                                 const Preface& preface) {
   PacketWriter out = start_reply();
   if (preface) preface(out);
   SliceBudget slice_budget;
   if (packing_.codec == Codec::kNone && !is_paid)
     out.pack_only_to_pay([&](uint64_t cost_bytes) { return slice_budget.covers(cost_bytes); });
-  SliceCursor cursor(runs, bounds);
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, before) : 0; more;) {
     const Entry entry = cursor.entry();
@@ -74,27 +105,25 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds, s
   return whole_keys_ = last_step_ = is_paid || slice_budget.covers(out.cost_bytes());
 }
 
-void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
-  if (packing_.whole_keys && try_whole_keys(runs, bounds, bounds.from, local_)) return;
-  if (packing_.long_heads) {
+void OriginSlice::open_heads(auto new_cursor, std::string_view from, bool long_heads) {
+  if (long_heads) {
     if (!local_) packing_.codec = Codec::kSmall;  // or they would not be paid for
-    write_heads(runs, bounds, true);
+    write_heads(new_cursor(), from, true);
     if (local_ || slice_budget_.covers(spent_bytes_)) return;
     slice_budget_ = {};
     unsent_.clear();
   }
-  write_heads(runs, bounds, false);
+  write_heads(new_cursor(), from, false);
 }
 
 // Long heads, like whole keys, are packed first and held to the budget afterwards.
-void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads) {
+void OriginSlice::write_heads(auto cursor, std::string_view from, bool long_heads) {
   PacketWriter out = start_reply();
-  SliceCursor cursor(runs, bounds);
   const bool keeps_all = has_cdx_lines(packing_);
   HeadWish wishes;
   bool more = cursor.next();
   last_step_ = !more;
-  for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
+  for (size_t known = more ? common_prefix(cursor.entry().key, from) : 0; more;) {
     const Entry entry = cursor.entry();
     // Only the whole key shows where its tail starts.
     Unsent key{.count = entry.count, .sent = known, .start = keeps_all ? 0 : known};
@@ -140,13 +169,20 @@ void OriginSlice::extend_heads() {
   uint64_t asks_left = 0;
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply();
+  stored_ ? extend_stored_heads(asks_left, out) : extend_unsent_heads(asks_left, out);
+  asks_.clear();
+  out.finish();
+  spent_bytes_ += out.cost_bytes();
+}
+
+void OriginSlice::extend_unsent_heads(uint64_t asks_left, PacketWriter& out) {
   SpillBuffer numbers(scratch_);
   UnsentReader keys(unsent_);
   // Each ask is the number of keys to pass over before the one that is tied.
   for (PacketReader asks(asks_, nullptr); asks.next();) {
     for (uint64_t left = asks.number(); left > 0 && keys.more(); --left) keys.next().write(numbers);
     const Unsent key = keys.more() ? keys.next() : Unsent{};
-    if (key.rest().empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
+    if (key.rest().empty()) fail_on_ask();
     // A CDX line's timestamp settles nearly all ties, and a head that went on would be sent again.
     const size_t name_bytes = has_cdx_lines(packing_) ? TailCode::split(Padded(key.text)).value_or(0) : 0;
     const size_t useful_bytes =
@@ -160,13 +196,63 @@ void OriginSlice::extend_heads() {
   while (keys.more()) keys.next().write(numbers);
   numbers.seal();
   unsent_.numbers = std::move(numbers);
-  asks_.clear();
-  out.finish();
-  spent_bytes_ += out.cost_bytes();
+}
+
+// Few stored heads are ever tied, so each round decodes the heads anew, and only the tails that it needs.
+void OriginSlice::extend_stored_heads(uint64_t asks_left, PacketWriter& out) {
+  SpillBuffer grown(scratch_);
+  SpillBuffer::Reader earlier(grown_);
+  // Keeps the records before that index, and says whether the next is its own.
+  const auto pass_to = [&](uint64_t index) {
+    while (earlier.more()) {
+      ByteReader& fields = earlier.fields();
+      if (const uint64_t next = ByteReader(fields).varint(); next >= index) return next == index;
+      const std::array numbers = {fields.varint(), fields.varint(), fields.varint()};
+      grown.add_numbers(numbers[0], numbers[1], numbers[2]);
+    }
+    return false;
+  };
+  StoredSliceCursor heads(*stored_, BlockIterator::Gives::kHeads);
+  bool more = heads.next();
+  uint64_t index = 0;
+  std::string key;
+  size_t lcp = 0;  // of the whole keys, if the one before was tied too, as a twin is
+  for (PacketReader asks(asks_, nullptr); asks.next(); ++index) {
+    for (uint64_t left = asks.number(); left > 0 && (more = more && heads.next()); --left, ++index)
+      lcp = heads.entry().lcp;
+    if (!more) fail_on_ask();
+    size_t sent = heads.entry().key.size();
+    if (heads.entry().count > 1) lcp = std::max(lcp, sent);  // its head has earned for all of itself
+    key = heads.whole_key();
+    more = heads.next();
+    size_t next_lcp = more ? heads.entry().lcp : 0;
+    if (more && next_lcp == sent) next_lcp = common_prefix(key, heads.whole_key(), sent);
+    size_t proven = distinguishing_prefix(key.size(), 1, std::max(std::exchange(lcp, next_lcp), next_lcp));
+    if (pass_to(index)) {
+      earlier.fields().varint();
+      sent = earlier.fields().varint();
+      proven = earlier.fields().varint();
+      if (sent == key.size()) fail_on_ask();
+    }
+    const std::string_view rest = std::string_view(key).substr(sent);
+    const size_t growth =
+        slice_budget_.next_head(rest, sent, proven, asks_left--, spent_bytes_ + out.cost_bytes());
+    out.add_text(rest.substr(0, growth));
+    out.end_record(growth == rest.size());
+    grown.add_numbers(index, sent + growth, std::max(sent + 1, proven));
+  }
+  pass_to(UINT64_MAX);
+  grown.seal();
+  grown_ = std::move(grown);
 }
 
 void OriginSlice::send_tails() {
   PacketWriter out = start_reply();
+  if (stored_) {
+    for (SliceBlocks blocks(*stored_); const auto block = blocks.next();) {
+      if (const std::string_view tails = tails_of_block(*block); !tails.empty()) out.add_block(tails);
+    }
+  }
   for (UnsentReader keys(unsent_); keys.more();) {
     const Unsent key = keys.next();
     if (!key.rest().empty()) out.add_rest(Padded(key.text), key.sent - key.start);

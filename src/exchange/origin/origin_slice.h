@@ -5,6 +5,7 @@
 #include "base/spill_buffer.h"
 #include "exchange/origin/fingerprinted_slice.h"
 #include "exchange/origin/source_runs.h"
+#include "exchange/origin/stored_slice.h"
 #include "exchange/origin/unsent.h"
 #include "exchange/packets.h"
 #include "exchange/planning/plan.h"
@@ -23,7 +24,10 @@ namespace prefixsort {
 // With a tail code, the records of TAILS and WHOLE may also have a packed tail (packets.h).
 // A slice whose budget pays for its whole keys answers HEADS with the records of WHOLE, and is then done.
 // ALL_KEYS is answered likewise. For FINGERPRINTS see fingerprints.h.
-// The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not thread-safe.
+// A stored slice answers HEADS with its blocks, if it can pay for them. Or else it tries them without their
+// tails, whose columns then answer TAILS. Two of those heads may be equal, until they grow in the first
+// round. The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not
+// thread-safe.
 class OriginSlice {
  public:
   // For an owner on this node, nothing crosses the network, so nothing is packed or paid for.
@@ -38,16 +42,20 @@ class OriginSlice {
   using Preface = std::function<void(PacketWriter&)>;
   void open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
             std::string_view secret, const Preface& preface = {});
+  // The same for HEADS.
+  void open(StoredSlice slice);
   // Takes the step, and answers with the first or next packet of its reply.
   pb::SliceReply answer(const pb::SliceRequest& request);
   bool finished() const { return last_step_ && !reply_reader_; }
 
  private:
-  void open_heads(const SourceRuns& runs, const Bounds& bounds);
-  bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before, bool is_paid,
-                      const Preface& preface = {});
-  void write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads);
+  void open_heads(auto new_cursor, std::string_view from, bool long_heads);
+  bool try_whole_keys(SliceCursor cursor, std::string_view before, bool is_paid, const Preface& preface = {});
+  bool try_blocks(const StoredSlice& slice, bool with_tails);
+  void write_heads(auto cursor, std::string_view from, bool long_heads);
   void extend_heads();
+  void extend_unsent_heads(uint64_t asks_left, PacketWriter& out);
+  void extend_stored_heads(uint64_t asks_left, PacketWriter& out);
   void send_tails();
   void answer_about_fingerprints();
   PacketWriter start_reply();
@@ -61,6 +69,8 @@ class OriginSlice {
   SpillBuffer reply_{scratch_};
   std::optional<SpillBuffer::Reader> reply_reader_;
   std::optional<FingerprintedSlice> fingerprinted_;
+  std::optional<StoredSlice> stored_;  // whose blocks have gone without their tails
+  SpillBuffer grown_{scratch_};  // for each of its heads that has been tied: index, bytes sent, bytes proven
   SliceBudget slice_budget_;
   uint64_t spent_bytes_ = 0;
   bool whole_keys_ = false;

@@ -2,6 +2,10 @@
 
 #include <utility>
 
+#include "format/block_iterator.h"
+#include "format/key_model_codes.h"
+#include "strings/lcp.h"
+
 namespace prefixsort {
 namespace {
 
@@ -27,8 +31,14 @@ class GrowthReader {
   HeadTag tag_;
 };
 
+[[gnu::always_inline]] inline uint64_t checked(uint64_t count) {
+  if (count == 0) [[unlikely]]
+    fail(Fault::kCorrupt, "an origin sent a key that does not occur");
+  return count;
+}
+
 [[gnu::always_inline]] inline uint64_t read_count(PacketReader& record) {
-  return record.flag() ? record.number() : 1;
+  return record.flag() ? checked(record.number()) : 1;
 }
 
 // A slice's first key is coded against the range's lower bound, and a spill buffer's is whole.
@@ -37,9 +47,82 @@ void write_first(const KeyRecord& record, std::string_view lower_bound, SpillBuf
       buffer);
 }
 
+BlockIterator iterator_for(const PacketReader& blocks, BlockIterator::Gives gives) {
+  return BlockIterator({std::shared_ptr<void>(), &blocks.model()}, gives);
+}
+
 }  // namespace
 
+void OwnerSlice::take_blocks(PacketReader& blocks, std::string_view lower_bound) {
+  const bool keeps_tails = keeps_tails_ && blocks.has_tail_code();
+  BlockIterator keys = iterator_for(blocks, BlockIterator::Gives::kKeys);
+  while (keys.next() || keys.load_next(blocks.next_block(), lower_bound)) {
+    const Entry& key = keys.entry();
+    KeyRecord{key.lcp, checked(key.count), key.key.substr(key.lcp)}.write<Padded>(keys_);
+    if (keeps_tails) keep_tail(keys.packed_tail());
+  }
+  keys_.seal();
+  packed_tails_.seal();
+}
+
+void OwnerSlice::take_block_heads(PacketReader& blocks, std::string_view lower_bound) {
+  BlockIterator heads = iterator_for(blocks, BlockIterator::Gives::kHeads);
+  for (uint64_t index = 0; heads.load_next(blocks.next_block(), lower_bound);) {
+    uint32_t tails = 0;
+    do {
+      const Entry& head = heads.entry();
+      KeyRecord{head.lcp, HeadTag{index++, !heads.has_tail()}.to_count(), head.key.substr(head.lcp)}
+          .write<Padded>(heads_);
+      counts_.add_number((2 * head.count) + (heads.has_tail() ? 1 : 0));
+      tails += heads.has_tail() ? 1 : 0;
+    } while (heads.next());
+    if (tails > 0) column_sizes_.push_back(tails);
+  }
+  heads_.seal();
+  counts_.seal();
+}
+
+// A tail comes whole, so what its head has grown by is not needed.
+void OwnerSlice::take_block_tails(PacketReader& columns) {
+  if (!columns.has_tail_code()) fail(Fault::kCorrupt, "an origin sent heads of keys that have no tails");
+  TailColumnReader tails(*columns.model().codes().tails);
+  ByteBuffer column;
+  auto column_size = column_sizes_.begin();
+  size_t row = 0;
+  size_t rows = 0;
+  ByteBuffer key;
+  ByteBuffer last_key;
+  ByteBuffer tail;
+  SpillBuffer::Reader counts(counts_);
+  for (KeyRecordCursor heads(heads_); heads.next() && counts.more(); std::swap(key, last_key)) {
+    const Padded head(heads.entry().key);
+    const uint64_t number = counts.fields().varint();
+    const bool has_tail = number % 2 == 1;
+    if (has_tail && row == rows) {
+      row = 0;
+      tails.open(with_padding(columns.next_block().value_or(""), column), rows = *column_size++);
+    }
+    key.clear();
+    tail.clear();
+    if (has_tail) {
+      tails.unpack(row, head, key);
+      tails.get(row++, tail);
+    } else {
+      copy_text(head, key.extend(head.size()));
+    }
+    size_t lcp = heads.entry().lcp;
+    if (lcp == head.size()) lcp = common_prefix(last_key.view(), key.view(), lcp);
+    KeyRecord{lcp, checked(number / 2), key.view().substr(lcp)}.write<Padded>(keys_);
+    if (keeps_tails_) keep_tail(Padded(tail.view()));
+  }
+  keys_.seal();
+  packed_tails_.seal();
+  heads_.clear();
+  growth_.clear();
+}
+
 void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
+  if (heads.has_blocks()) return take_block_heads(heads, lower_bound);
   for (uint64_t index = 0; heads.next(); ++index) {
     const KeyRecord record{heads.number(), HeadTag{index, heads.flag()}.to_count(), heads.text()};
     if (index == 0) {
@@ -90,9 +173,9 @@ void OwnerSlice::reopen(PacketReader* growth) {
   SpillBuffer still_open(scratch_);
   KeyRecordCursor heads(open_heads());
   std::string suffix;
+  std::string last_growth;
   for (SpillBuffer::Reader verdicts(unsettled_); verdicts.more();) {
     const uint64_t verdict = verdicts.fields().varint();
-    // Growth never changes an LCP within a slice, because each head already differs from its neighbours.
     uint32_t lcp = UINT32_MAX;
     HeadTag tag{UINT64_MAX};
     while (tag.index != verdict >> 1) {
@@ -104,12 +187,16 @@ void OwnerSlice::reopen(PacketReader* growth) {
     if ((verdict & 1) != 0 && growth != nullptr) {
       growth->expect_next();
       const std::string_view text = growth->text();
-      if (text.empty()) fail(Fault::kCorrupt, "an origin did not extend a tied head");
+      if (text.empty() && !growth->flag()) fail(Fault::kCorrupt, "an origin did not extend a tied head");
       tag.whole = growth->flag();
       // Two records, so that a reader sees the next tag without loading a long text.
       growth_.back().add_number(tag.to_count());
       growth_.back().add_text(text);
-      suffix += text;
+      // Growth changes an LCP within a slice only between equal heads, which both grow until they differ.
+      const size_t shared = suffix.empty() ? common_prefix(last_growth, text) : 0;
+      lcp += shared;
+      suffix += text.substr(shared);
+      if (!counts_.empty()) last_growth = text;
     }
     KeyRecord{lcp, tag.to_count(), suffix}.write(still_open);
   }
@@ -119,14 +206,19 @@ void OwnerSlice::reopen(PacketReader* growth) {
   ++rounds_;
 }
 
-Padded OwnerSlice::complete(KeyBuffer& key, PacketReader& record) {
+void OwnerSlice::keep_tail(Padded tail) {
   constexpr size_t kMostKeptBytes = 1 << 10;  // a merge holds one of each slice
+  packed_tails_.add_text(tail.size() <= kMostKeptBytes ? tail : Padded());
+}
+
+Padded OwnerSlice::complete(KeyBuffer& key, PacketReader& record) {
   const Padded tail = record.take_rest(key);
-  if (keeps_tails_) packed_tails_.add_text(tail.size() <= kMostKeptBytes ? tail : Padded());
+  if (keeps_tails_) keep_tail(tail);
   return key.view();
 }
 
 void OwnerSlice::take_tails(PacketReader tails) {
+  if (!counts_.empty()) return take_block_tails(tails);
   const bool has_tail_code = tails.has_tail_code();
   KeyBuffer key;
   std::vector<GrowthReader> rounds(growth_.begin(), growth_.end());
@@ -159,6 +251,7 @@ void OwnerSlice::take_tails(PacketReader tails) {
 }
 
 void OwnerSlice::take_whole(PacketReader&& keys, std::string_view lower_bound) {
+  if (keys.has_blocks()) return take_blocks(keys, lower_bound);
   const bool has_tail_code = keys.has_tail_code();
   KeyBuffer last;
   if (has_tail_code) last.advance(0, lower_bound);

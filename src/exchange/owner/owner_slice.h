@@ -55,6 +55,10 @@ class OwnerSlice {
   const SpillBuffer& packed_tails() const { return packed_tails_; }
 
  private:
+  void take_block_heads(PacketReader& blocks, std::string_view lower_bound);
+  void take_block_tails(PacketReader& columns);
+  void take_blocks(PacketReader& blocks, std::string_view lower_bound);
+  void keep_tail(Padded tail);
   void reopen(PacketReader* growth);
   Padded complete(KeyBuffer& key, PacketReader& record);
 
@@ -67,6 +71,9 @@ class OwnerSlice {
   std::vector<SpillBuffer> growth_;  // of each round: tag, text
   SpillBuffer keys_;
   SpillBuffer packed_tails_;
+  // If the heads came as blocks: 2 x count + has a tail, for each key, and how many tails each column has.
+  SpillBuffer counts_{scratch_};
+  std::vector<uint32_t> column_sizes_;
   unsigned rounds_ = 0;
   bool any_tied_ = false;
 };

@@ -35,6 +35,7 @@ Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secr
   packing.whole_keys = message.models().whole_keys();
   packing.long_heads = message.models().long_heads();
   packing.model = KeyModel::cached(message.models().key_model());
+  id = checksum(message.splitters(), packing.model->id());
 }
 
 }  // namespace prefixsort

@@ -34,6 +34,8 @@ struct Packing {
     return fast_network ? KeyModel::none() : model;
   }
   bool has_tail_code() const;
+  // Whether slices that can pay for it travel as the blocks of a packed run.
+  bool sends_blocks() const { return !fast_network && (whole_keys || (long_heads && has_tail_code())); }
   Fallback fallback() const;
 };
 
@@ -44,6 +46,7 @@ struct Plan {
   KeyList splitters;
   Packing packing;
   std::string secret;  // for fingerprints
+  uint64_t id = 0;     // of the splitters and the model
 };
 
 }  // namespace prefixsort

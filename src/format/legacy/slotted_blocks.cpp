@@ -155,7 +155,8 @@ std::string_view KeyFile::view_block(uint64_t block, std::string& buffer) const 
 }
 
 uint64_t KeyFile::run_digest() const {
-  if (is_indexed() || !slotted().has_signposts() || records(Section::kOrder) == 0) return 0;
+  if (is_indexed()) return index().head().digest;
+  if (!slotted().has_signposts() || records(Section::kOrder) == 0) return 0;
   const std::string stored = record(Section::kOrder, 0);
   ByteReader reader(stored);
   return take_record<uint64_t>(reader);
@@ -163,6 +164,7 @@ uint64_t KeyFile::run_digest() const {
 
 BlockSpan BlockReader::span_of(const KeyFile& run, std::string_view from,
                                const std::optional<std::string>& to) {
+  if (run.is_indexed()) return {};
   const Signposts& signposts = run.slotted().signposts();
   const uint64_t begin = run.block_of_key(from, signposts.around(from));
   if (!to) return {begin};
@@ -176,6 +178,7 @@ BlockReader::BlockReader(const KeyFile& run, std::string_view from, const std::o
 
 BlockReader::BlockReader(const KeyFile& run, BlockSpan span)
     : file_(&run), span_{span.begin, std::min(span.end, run.blocks())} {
+  if (run.is_indexed()) return;
   KeyFile::Slotted& state = run.slotted();
   if (span_.begin >= span_.end || !state.signposts().bypasses_cache || !state.direct.is_open()) return;
   window_ = std::make_unique<DirectWindow>(*state.file.medium().file(), state.direct,
@@ -200,6 +203,10 @@ std::string_view BlockReader::view(uint64_t block, std::string& buffer) {
 }
 
 bool KeyFileCursor::seek(KeyBound from) {
+  if (const KeyFile& file = blocks_.file(); file.is_indexed()) {
+    indexed_ = std::make_unique<IndexedCursor>(file.index(), file.key_model());
+    return seek_key(from.key());
+  }
   while (step()) {
     if (from.is_reached_by(entry())) return arrive(true);
   }
