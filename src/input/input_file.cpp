@@ -1,10 +1,12 @@
 #include "input/input_file.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+#include <cerrno>
 
 #include "base/disk_call.h"
 #include "base/error.h"
-#include "input/decoding/compression.h"
 
 namespace prefixsort {
 
@@ -20,6 +22,19 @@ InputFile::~InputFile() {
 uint64_t InputFile::size() const {
   const DiskCall call(Storage::kInput);
   return object_ ? object_->reader.object().bytes : file_.size();
+}
+
+Compression InputFile::compression() const {
+  return detect_compression(read_at(0, std::min<uint64_t>(size(), kHeadBytes)), path().native());
+}
+
+InputFile InputFile::duplicate() const {
+  const int twin = ::fcntl(descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (twin < 0) fail(Fault::kDisk, "cannot read {}: {}", path().string(), describe_errno(errno));
+  InputFile copy = File(twin, path());
+  copy.state_ = state_;
+  copy.mapped_writes_ = mapped_writes_;
+  return copy;
 }
 
 void InputFile::fix_state(std::optional<FileState> state) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/file.h"
+#include "input/decoding/compression.h"
 #include "input/file_status.h"
 #include "input/mapped_writes.h"
 #include "s3/object_reader.h"
@@ -25,6 +26,8 @@ class InputFile {
   int descriptor() const { return file_.descriptor(); }  // negative for an object
   const Path& path() const { return file_.path(); }
   uint64_t size() const;
+  Compression compression() const;  // not for a pipe
+  InputFile duplicate() const;      // not for an object
 
   // Binds a regular file to one state: the given one, or else the present one, unless it is bound already.
   // Throws kBadInput if it has another. An object needs none of this: each read names its version.

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/size.h"
 #include "input/cdx_headers.h"
+#include "input/cut_piece.h"
 #include "input/decoding/compression.h"
 #include "input/decoding/decoder.h"
 #include "input/decoding/foreign_formats.h"
@@ -78,6 +79,7 @@ class PieceReader {
   // How much of the input's stated size has been read, and how much text that was.
   uint64_t stored_bytes() const { return is_packed_ ? file_.position() : accepted_bytes_; }
   uint64_t text_bytes() const { return accepted_bytes_; }
+  const PieceDigest& digest() const { return digest_; }  // at the end, if the options ask for it
 
   // Adds a step's worth to a buffer that has room. Returns false at the end of the piece.
   bool append(Buffer& buffer) {
@@ -109,9 +111,11 @@ class PieceReader {
     if (last == nullptr && options_.cr_ends_lines) last = ::memrchr(text.data(), '\r', text.size());
     if (last != nullptr) accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
     if (buffer.unfinished().size() > kMaxKeyBytes) refuse_long_key();
-    if (got == 0 && digester_)
-      options_.take_digest({position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_,
-                            !is_cut_, (!is_cut_ || decoder_) && file_.file().is_unchecked()});
+    if (got == 0 && digester_) {
+      digest_ =
+          PieceDigest(position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_, !is_cut_);
+      digest_.is_unchecked = (!is_cut_ || decoder_) && file_.file().is_unchecked();
+    }
     return got > 0;
   }
 
@@ -152,6 +156,7 @@ class PieceReader {
   uint64_t position_;
   bool is_cut_;
   std::optional<FileDigester> digester_;
+  PieceDigest digest_;
   CdxHeaders headers_;
   bool is_packed_ = false;
   uint64_t accepted_bytes_ = 0;
@@ -160,47 +165,60 @@ class PieceReader {
 
 bool may_be_users_zstd(const InputPiece& piece) {
   if (!piece.file.is_object() && !state_of(piece.file.descriptor())) return true;  // a pipe is read only once
-  const std::string head = piece.file.read_at(0, std::min<uint64_t>(piece.file.size(), kHeadBytes));
-  return !piece.is_chunk && detect_compression(head, piece.file.path().string()) == Compression::kZstd;
+  return !piece.is_chunk && piece.file.compression() == Compression::kZstd;
 }
+
+// What one reader takes at a time: a piece, or a cut of one.
+struct Turn {
+  InputPiece piece;
+  std::shared_ptr<CutPiece> cut_from;
+};
 
 // What a reader shares with its siblings.
 class SharedPieces {
  public:
   SharedPieces(InputPieces pieces, LineReaderOptions options)
       : pieces_(std::move(pieces)), options_(std::move(options)) {
-    serialize(options_.take_header);
-    serialize(options_.take_digest);
+    if (!options_.take_header) return;
+    options_.take_header = [this, unguarded = std::move(options_.take_header)](std::string_view line) {
+      const std::lock_guard lock(mutex_);
+      unguarded(line);
+    };
   }
 
   const LineReaderOptions& options() const { return options_; }
 
   // There is memory for one zstd window, so a sibling that meets such a file leaves it and all the rest to
   // the first reader. That one cannot have ended, since it has not been given this piece.
-  std::optional<InputPiece> next(bool for_first_reader) {
-    const std::lock_guard lock(mutex_);
-    if (!waiting_ && pieces_) waiting_ = pieces_();
-    if (!waiting_) pieces_ = nullptr;
-    if (waiting_ && !for_first_reader && may_be_users_zstd(*waiting_)) return std::nullopt;
-    return std::exchange(waiting_, std::nullopt);
+  std::optional<Turn> next(bool for_first_reader) {
+    for (const std::lock_guard lock(mutex_);;) {
+      if (auto cut = cutting_ ? cutting_->next() : std::nullopt) return Turn{std::move(*cut), cutting_};
+      cutting_.reset();
+      if (!waiting_ && pieces_) waiting_ = pieces_();
+      if (!waiting_) pieces_ = nullptr;
+      if (!waiting_ || (!for_first_reader && may_be_users_zstd(*waiting_))) return std::nullopt;
+      InputPiece piece = std::move(*waiting_);
+      waiting_.reset();
+      if (!has_siblings || !CutPiece::suits(piece)) return Turn{std::move(piece)};
+      cutting_ = std::make_shared<CutPiece>(std::move(piece));
+    }
   }
 
+  void finish(CutPiece* cut_from, uint64_t begin, const PieceDigest& digest) {
+    const std::lock_guard lock(mutex_);
+    const auto whole = cut_from != nullptr ? cut_from->finish(begin, digest) : digest;
+    if (whole && options_.take_digest) options_.take_digest(*whole);
+  }
+
+  std::atomic<bool> has_siblings = false;
   std::atomic<uint64_t> stored_bytes = 0;
   std::atomic<uint64_t> text_bytes = 0;
 
  private:
-  template <typename Argument>
-  void serialize(std::function<void(Argument)>& callback) {
-    if (!callback) return;
-    callback = [this, unguarded = std::move(callback)](Argument argument) {
-      const std::lock_guard lock(mutex_);
-      unguarded(argument);
-    };
-  }
-
   std::mutex mutex_;
   InputPieces pieces_;  // null after the last
   std::optional<InputPiece> waiting_;
+  std::shared_ptr<CutPiece> cutting_;
   LineReaderOptions options_;
 };
 
@@ -209,22 +227,28 @@ class SharedPieces {
 struct LineReader::State {
   std::shared_ptr<SharedPieces> shared;
   bool is_first = true;
+  std::shared_ptr<CutPiece> cut_from;
+  uint64_t begin = 0;
   std::optional<PieceReader> piece;
   std::string unfinished;  // the start of the line that did not fit the last buffer
 
   // Returns false if there is nothing more to read.
   bool append(Buffer& buffer) {
     if (!piece) {
-      std::optional<InputPiece> next = shared->next(is_first);
+      std::optional<Turn> next = shared->next(is_first);
       if (!next) return false;
-      piece.emplace(std::move(*next), shared->options());
+      cut_from = next->cut_from;
+      begin = next->piece.begin;
+      piece.emplace(std::move(next->piece), shared->options());
     }
     const uint64_t stored_before = piece->stored_bytes();
     const uint64_t text_before = piece->text_bytes();
     const bool has_more = piece->append(buffer);
     shared->stored_bytes += piece->stored_bytes() - stored_before;
     shared->text_bytes += piece->text_bytes() - text_before;
-    if (!has_more) piece.reset();
+    if (has_more) return true;
+    shared->finish(std::exchange(cut_from, nullptr).get(), begin, piece->digest());
+    piece.reset();
     return true;
   }
 };
@@ -234,7 +258,9 @@ LineReader::LineReader(InputPieces pieces, LineReaderOptions options)
 }
 
 LineReader::LineReader(SiblingOf other)
-    : state_(std::make_unique<State>(other.reader.state_->shared, false)) {}
+    : state_(std::make_unique<State>(other.reader.state_->shared, false)) {
+  state_->shared->has_siblings = true;
+}
 
 LineReader::~LineReader() = default;
 

@@ -77,7 +77,7 @@ struct LineReaderOptions {
 class LineReader {
  public:
   explicit LineReader(InputPieces pieces, LineReaderOptions options = {});
-  // A *sibling* lets another thread read at the same time. Each piece goes to one of the readers, and the
+  // A *sibling* lets another thread read at the same time. They share a large plain file too. The
   // options' callbacks are called one at a time. All readers must be read until they end.
   struct SiblingOf {
     const LineReader& reader;

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
+#include <sstream>
 #include <thread>
 
 #include "input/cdx_headers.h"
@@ -22,6 +24,13 @@ InputPieces cut_at(const Path& path, std::vector<uint64_t> borders) {
   };
 }
 
+std::multiset<std::string> lines_of(const std::string& text) {
+  std::multiset<std::string> lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) lines.insert(line);
+  return lines;
+}
+
 TEST_F(LineReaderTest, PiecesCutAnywhereHoldEachLineOnce) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937_64 random(seed);
@@ -31,6 +40,34 @@ TEST_F(LineReaderTest, PiecesCutAnywhereHoldEachLineOnce) {
     std::ranges::sort(borders);
     ASSERT_TRUE(read_all(cut_at(write("keys", text), borders)) == with_last_line_end(text))
         << "seed " << seed;
+  }
+}
+
+TEST_F(LineReaderTest, SiblingsShareALargeFileAndGiveOneDigest) {
+  std::mt19937_64 random(1);
+  std::string text;
+  while (text.size() < 13'000'000) text += fmt::format("{:{}}\n", random(), 1 + (random() % 2000));
+  const Path path = write("keys", text);
+  for (const std::vector<uint64_t>& borders : {std::vector{0UL, UINT64_MAX}, {70'001, 12'345'678}}) {
+    std::vector<PieceDigest> digests;
+    const LineReaderOptions options{.take_digest = [&](const PieceDigest& one) { digests.push_back(one); },
+                                    .secret = KeyedHash::new_secret()};
+    const std::string expected = read_all(cut_at(path, borders), options);
+    LineReader first(cut_at(path, borders), options);
+    LineReader second(LineReader::SiblingOf{first});
+    std::string buffer(kMaxKeyBytes + 1, '\0');
+    std::array<std::string, 2> read;
+    const auto step = [&](LineReader& reader, std::string& all) {
+      const size_t size = reader.read(buffer.data(), buffer.size());
+      all.append(buffer, 0, size);
+      return size;
+    };
+    while (step(first, read[0]) + step(second, read[1]) > 0) continue;
+    EXPECT_FALSE(read[0].empty() || read[1].empty());
+    EXPECT_TRUE(lines_of(read[0] + read[1]) == lines_of(expected));
+    ASSERT_EQ(digests.size(), 2);
+    EXPECT_TRUE(digests[0].digest == digests[1].digest && digests[0].is_whole == digests[1].is_whole);
+    EXPECT_EQ(digests[0].text_bytes, digests[1].text_bytes);
   }
 }
 

@@ -15,7 +15,6 @@
 #include "base/disk_call.h"
 #include "base/usage.h"
 #include "base/workers.h"
-#include "input/decoding/compression.h"
 
 namespace prefixsort {
 namespace {
@@ -62,9 +61,7 @@ int64_t blocks_read_from_disks() {
 uint64_t end_of(const InputPiece& piece) {
   const uint64_t size = piece.file.size();
   if (piece.begin == 0 && piece.end >= size) return size;
-  const std::string head = piece.file.read_at(0, std::min<uint64_t>(size, kHeadBytes));
-  if (detect_compression(head, piece.file.path().string()) == Compression::kNone)
-    return std::min(piece.end, size);
+  if (piece.file.compression() == Compression::kNone) return std::min(piece.end, size);
   return piece.begin == 0 && piece.end > 0 ? size : 0;
 }
 
@@ -115,7 +112,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
     }
     const auto span = std::make_shared<ByteSpan>();
     if (!piece->file.is_object()) {  // which its connection reads ahead
-      span->file = File(::fcntl(piece->file.descriptor(), F_DUPFD_CLOEXEC, 0), piece->file.path());
+      span->file = piece->file.duplicate();
       span->end = end_of(*piece);
     }
     span->dropped = span->read = span->asked = std::min(piece->begin, span->end);

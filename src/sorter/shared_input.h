@@ -17,20 +17,14 @@ class SharedInput {
 
   // The size on disk, if all inputs are regular files.
   std::optional<uint64_t> expected_bytes() const { return expected_bytes_; }
-  // Each piece goes to whichever reader asks first. Use one of the two only.
+  // Each file goes to whichever reader asks first.
   InputPieces pieces();
-  InputPieces whole_files();
 
  private:
-  std::optional<InputPiece> next_file();
-  std::optional<InputPiece> next_piece();
-
   std::mutex mutex_;
   FileNames::Reader names_;
   bool took_standard_input_ = false;
   std::optional<uint64_t> expected_bytes_ = 0;
-  std::optional<InputPiece> rest_;  // of the file that is being cut
-  uint64_t rest_end_ = 0;
 };
 
 }  // namespace prefixsort

@@ -61,7 +61,7 @@ void merge_in_groups(SharedInput& input, size_t count, size_t most_open, OutputF
   const size_t group_size = std::min(options.batch_size, std::max<size_t>(share, 3) - 2);  // less a writer's
   std::vector<Run> runs((count + group_size - 1) / group_size);
   Crew().share(runs.size(), threads, [&](size_t group) {
-    SortedInputs inputs(input.whole_files(), group_size, left_beside(group_size + 2, thread_bytes), options);
+    SortedInputs inputs(input.pieces(), group_size, left_beside(group_size + 2, thread_bytes), options);
     MergedCursor merged(pointers_to(inputs.cursors()));
     runs[group] = store.write(merged, [](const Entry&) {});
   });
@@ -125,7 +125,7 @@ void merge_files(const FileNames& names, const SortOptions& options) {
   const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
   const size_t most_open = std::min((memory_bytes / SortedTextCursor::kMemoryBytes) - 1, spare_descriptors());
   if (names.size() <= std::min(most_open, options.batch_size) && !prints_over_input(names, options)) {
-    SortedInputs inputs(input.whole_files(), most_open, left_beside(names.size() + 2, memory_bytes), options);
+    SortedInputs inputs(input.pieces(), most_open, left_beside(names.size() + 2, memory_bytes), options);
     Turns turns;
     LineWriter(output, turns, 0, options.unique)
         .write_stretch(0, MergedCursor(pointers_to(inputs.cursors())));
@@ -137,7 +137,7 @@ void merge_files(const FileNames& names, const SortOptions& options) {
 
 void check_files(const FileNames& names, const SortOptions& options) {
   SharedInput input(names);
-  const InputPieces pieces = input.whole_files();
+  const InputPieces pieces = input.pieces();
   while (std::optional<InputPiece> piece = pieces()) {
     SortedTextCursor cursor(std::move(*piece), {options.skip_header, options.unique});
     while (cursor.next()) {

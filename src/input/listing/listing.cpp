@@ -32,10 +32,8 @@ struct WeightSpan {
 };
 
 // Joins neighbouring shares, and leaves out empty ones.
-std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint32_t count, uint64_t weight) {
-  const auto border = [&](uint64_t number) {
-    return weight / count * number + weight % count * number / count;
-  };
+std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint32_t count,
+                                     const auto& border) {
   std::vector<WeightSpan> stretches;
   for (const uint32_t number : numbers) {
     invariant(number < count, "a share's number is below the count");
@@ -88,6 +86,23 @@ struct Listing::State {
     fingerprint = checksum({text.data(), text.size()}, fingerprint);
   }
 
+  const Mark& mark_before(uint64_t at) const {
+    return *std::prev(std::ranges::upper_bound(marks, at, {}, &Mark::weight));
+  }
+
+  uint64_t snap(uint64_t border, uint64_t object_bytes) const {
+    if (border >= weight()) return border;
+    uint64_t start = mark_before(border).weight;
+    FileList::Reader reader(list, mark_before(border).position, files_end);
+    const auto end = [&] { return start + reader.file().bytes + kWeightPerFile; };
+    while (reader.next() && end() <= border) start = end();
+    const std::string& path = reader.file().path;
+    const uint64_t distance = std::min(border - start, end() - border);
+    const bool is_packed = path.ends_with(".gz") || path.ends_with(".bgz") || path.ends_with(".zst");
+    if (!is_packed && !(is_s3_url(path) && distance <= object_bytes)) return border;
+    return border - start == distance ? start : end();
+  }
+
   FileState listed_state(const ListedFile& file, const std::optional<FileState>& now) const {
     const bool may_be_copy = now && now->changed_ns <= copied_by_ns;
     return {file.bytes, file.modified_ns, may_be_copy ? now->changed_ns : file.changed_ns, seen_us};
@@ -133,7 +148,7 @@ class Listing::Cursor {
   }
 
   void seek(uint64_t weight) {
-    const Mark& mark = *std::prev(std::ranges::upper_bound(state_->marks, weight, {}, &Mark::weight));
+    const Mark& mark = state_->mark_before(weight);
     reader_ = FileList::Reader(state_->list, mark.position, state_->files_end);
     weight_ = mark.weight;
   }
@@ -245,8 +260,18 @@ Listing Listing::select(const std::function<bool(const ListedFile&)>& keeps) con
   });
 }
 
+Listing Listing::snapped(uint64_t readers) const {
+  Listing copy = *this;
+  copy.snap_bytes_ = state_->weight() / std::max<uint64_t>(readers, 1) / 32;
+  return copy;
+}
+
 ListedPieces Listing::pieces(const std::vector<uint32_t>& numbers, uint32_t count) const {
-  return Cursor(state_, stretches_of(numbers, count, state_->weight()));
+  const auto border = [&, weight = state_->weight()](uint64_t number) {
+    const uint64_t even = (weight / count * number) + (weight % count * number / count);
+    return snap_bytes_ ? state_->snap(even, *snap_bytes_) : even;
+  };
+  return Cursor(state_, stretches_of(numbers, count, border));
 }
 
 InputPiece Listing::open(const ListedPiece& piece) const {

@@ -60,6 +60,9 @@ class Listing {
   // The files that `keeps` takes, which it sees in order. They keep their positions.
   Listing select(const std::function<bool(const ListedFile&)>& keeps) const;
 
+  // The same files, but a border between shares moves to the nearer end of a file that is dear to cut: always
+  // if it is named as compressed, and in an object if that changes the load of one of `readers` by little.
+  Listing snapped(uint64_t readers) const;
   // The given shares (ascending) out of `count` of about equal size. All shares together hold each line
   // exactly once. A file that has changed since it was listed throws kBadInput. Thread-safe.
   InputPieces shares(const std::vector<uint32_t>& numbers, uint32_t count) const;
@@ -75,6 +78,7 @@ class Listing {
   class Cursor;
   explicit Listing(std::shared_ptr<const State> state) : state_(std::move(state)) {}
   std::shared_ptr<const State> state_;
+  std::optional<uint64_t> snap_bytes_;  // how far a border in an object may move
 };
 
 }  // namespace prefixsort

@@ -61,6 +61,37 @@ TEST_F(ListingTest, SharesAreEvenByBytesAndByFiles) {
   EXPECT_NEAR(files, 100, 1);
 }
 
+TEST_F(ListingTest, SnappedSharesHoldEachByteOnceAndCutNoCompressedFile) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    for (uint64_t file = 0, files = 1 + random() % (seed < 2 ? 600 : 12); file < files; ++file) {
+      write(fmt::format("root/{}/{:04}{}", seed, file, random() % 2 == 0 ? ".gz" : ""),
+            std::string(random() % 3 * (random() % 20'000), 'x'));
+    }
+    const auto count = static_cast<uint32_t>(1 + random() % 200);
+    const Listing listing = list(fmt::format("root/{}/*", seed)).snapped(count);
+    std::pair<uint64_t, uint64_t> next;  // a file's position, and an offset in it
+    for (uint32_t number = 0; number < count; ++number) {
+      const ListedPieces pieces = listing.pieces({number}, count);
+      while (const auto piece = pieces()) {
+        ASSERT_EQ(std::pair(piece->file.position, piece->begin), next) << "seed " << seed;
+        ASSERT_TRUE(piece->is_whole() || !piece->file.path.ends_with(".gz"));
+        next = piece->end == UINT64_MAX ? std::pair(next.first + 1, 0UL) : std::pair(next.first, piece->end);
+      }
+    }
+    EXPECT_EQ(next, std::pair(listing.files(), 0UL));
+  }
+}
+
+TEST_F(ListingTest, AsManyCompressedFilesAsSharesGiveEachShareOne) {
+  for (size_t file = 0; file < 8; ++file)
+    write(fmt::format("root/{}.gz", file), std::string(50'000 + (file * file * 37 % 500), 'x'));
+  for (uint32_t number = 0; number < 8; ++number) {
+    const ListedPieces pieces = list("root/*").snapped(8).pieces({number}, 8);
+    EXPECT_TRUE(pieces() && !pieces());
+  }
+}
+
 TEST_F(ListingTest, PatternsMatchAsInTheShell) {
   for (const std::string name : {"a.cdx", "b.txt", ".hidden", "x/c.cdx", "x/y/d.cdx", "z [1]/e"})
     write("root/" + name, name);

@@ -1,6 +1,7 @@
 #include "node/listing/input_files.h"
 
 #include "input/tmpfs_contents.h"
+#include "job/planning/splits.h"
 #include "node/listing/job_lists.h"
 #include "node/listing/known_set.h"
 
@@ -61,17 +62,22 @@ Listing list_new_files(NodeContext& node, uint64_t job, const pb::SortSplits& co
   Listing files = list_fixed(node, job, command);
   if (!command.secret().empty()) files = without_known(node, job, command, files);
   const Shares split(command);
+  // A job that release 0.7.0 began keeps the borders that its finished sorts had.
+  if (!command.listing().holders().empty()) files = files.snapped(split.count / kSharesPerNode);
   files.check_unchanged(split.numbers, split.count);
   return files;
 }
 
 void check_tmpfs_contents(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
   const pb::FileListing& fixed = command.listing();
-  if (fixed.tmpfs_fingerprint() == 0) return;
-  const TmpfsContents now = read_tmpfs_contents(list_fixed(node, job, command), [&] { task.check(); });
-  // This node may have copies of its own, on a disk.
-  if (now.files.fingerprint() == fixed.tmpfs_fingerprint() && now.checksum != fixed.tmpfs_checksum())
-    refuse_changed((now.files.files() > 1 ? "one of " : "") + shortened(now.files.describe()));
+  if (fixed.tmpfs_checksums().empty()) return;
+  const Listing files = files_on_tmpfs(list_fixed(node, job, command));
+  if (files.fingerprint() != fixed.tmpfs_fingerprint()) return;  // this node has copies of its own, on a disk
+  const Shares split(command);
+  const ListedPieces read = list_new_files(node, job, command).pieces(split.numbers, split.count);
+  const std::vector<uint64_t> checksums(fixed.tmpfs_checksums().begin(), fixed.tmpfs_checksums().end());
+  if (!stripes_match(files, checksums, read, [&] { task.check(); }))
+    refuse_changed((files.files() > 1 ? "one of " : "") + shortened(files.describe()));
 }
 
 Shares::Shares(const pb::SortSplits& command) {
@@ -87,8 +93,8 @@ pb::FileDigests digest_splits(NodeContext& node, uint64_t job, const pb::SortSpl
                               const Task& task) {
   const Listing all = list_fixed(node, job, command);
   const std::shared_ptr<FileHistory> history = node.file_histories.open(command.secret());
-  const Listing files = select_files(all, command.listing(), true);
   const Shares split(command);
+  const Listing files = select_files(all, command.listing(), true).snapped(split.count);
   DigestList digests(command.secret(), command.listing().sums());
   const ListedPieces pieces = files.pieces(split.numbers, split.count);
   while (const std::optional<ListedPiece> piece = pieces()) {

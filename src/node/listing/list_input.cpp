@@ -110,9 +110,9 @@ class Lister {
       files = identify(files, earlier, listed);
     } else {
       hold(&HeldInput::view, files);
-      const TmpfsContents contents = read_tmpfs_contents(files);
-      listing.set_tmpfs_fingerprint(contents.files.fingerprint());
-      listing.set_tmpfs_checksum(contents.checksum);
+      const Listing on_tmpfs = files_on_tmpfs(files);
+      listing.set_tmpfs_fingerprint(on_tmpfs.fingerprint());
+      for (const uint64_t sum : stripe_checksums(on_tmpfs)) listing.add_tmpfs_checksums(sum);
     }
     lists_.keep(node_.self.node, files);
     if (files.files() <= request_.most_sizes())

@@ -3,14 +3,6 @@
 #include "input/file_digest.h"
 
 namespace prefixsort {
-namespace {
-
-bool is_compressed(const InputFile& object) {
-  const std::string head = object.read_at(0, std::min<uint64_t>(object.size(), kHeadBytes));
-  return detect_compression(head, object.path().string()) != Compression::kNone;
-}
-
-}  // namespace
 
 void note_object_shares(const Listing& files, const pb::SortSplits& command, const pb::FileDigests& read,
                         const Task& task, pb::SourceMetadata& metadata) {
@@ -38,7 +30,7 @@ void note_object_shares(const Listing& files, const pb::SortSplits& command, con
     whole.set_name(shortened(file.path));
     whole.set_bytes(file.bytes);
     whole.set_digest(share.digest());
-    if (is_compressed(open())) continue;  // then its first piece was all of it
+    if (open().compression() != Compression::kNone) continue;  // then its first piece was all of it
     const InputFile object = open();
     whole.set_digest(static_cast<uint64_t>(FileDigester(object, command.secret()).finish()));
     if (object.is_unchecked()) ++unchecked;
