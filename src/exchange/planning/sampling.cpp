@@ -60,6 +60,28 @@ uint64_t heaviest(const KeyList& sample) {
   return weight;
 }
 
+// Ordinary keys weigh the same, however they pack. Those that pack very well cost the network less, but still
+// weigh something, for their CPU time. It is judged on a few neighbours at a time.
+void discount_packable(std::span<std::pair<std::string, uint64_t>> sorted) {
+  constexpr size_t kGroupKeys = 8;
+  constexpr size_t kGroupBytes = 4 << 10;
+  std::string texts;
+  std::string packed;
+  for (size_t first = 0, at = 0; at < sorted.size(); ++at) {
+    const std::string& key = sorted[at].first;
+    const auto shared_with = [&](size_t other) {
+      return other < sorted.size() ? common_prefix(key, sorted[other].first) : 0;
+    };
+    texts.append(key, std::max(shared_with(at - 1), shared_with(at + 1)), kGroupBytes);
+    if (texts.size() < kGroupBytes && at + 1 < std::min(first + kGroupKeys, sorted.size())) continue;
+    packed.clear();
+    pack(texts, Codec::kFast, packed);
+    const uint64_t sixty_fourths = std::min<uint64_t>(1 + (128 * packed.size() / (texts.size() + 1)), 64);
+    for (texts.clear(); first <= at; ++first)
+      sorted[first].second = (sorted[first].second * sixty_fourths + 63) / 64;
+  }
+}
+
 // Relative sizes, in key order. Ranges go out largest first, so the small ones come last; they are
 // scattered so that sorted input does not send every owner to the same origin.
 std::vector<uint64_t> range_sizes(uint64_t ranges, bool equal) {
@@ -118,8 +140,9 @@ void KeySampler::add(std::string_view key, uint64_t weight_bytes) {
 void KeySampler::condense() {
   std::vector<KeyList> parts(2);
   parts[0] = std::move(sample_);
-  for (std::ranges::sort(taken_, std::greater()); !taken_.empty(); taken_.pop_back())
-    parts[1].add(taken_.back().first, taken_.back().second);
+  std::ranges::sort(taken_, std::greater());
+  discount_packable(taken_);
+  for (; !taken_.empty(); taken_.pop_back()) parts[1].add(taken_.back().first, taken_.back().second);
   taken_bytes_ = 0;
   ++limits_.seed;
   sample_ = merge_samples(parts, limits_);
