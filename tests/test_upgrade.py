@@ -51,6 +51,7 @@ def restore(cluster, archive, lost):
     fresh = json.loads(cluster.file.read_text())
     for process in fresh["nodes"] + fresh["etcd"]:
         shutil.rmtree(cluster.folder / process["dir"])
+    (cluster.folder / "secrets" / "installed").unlink()  # those releases recorded no first bundle
     with tarfile.open(archive) as files:
         files.extractall(cluster.folder)
     stored = json.loads(cluster.file.read_text())

@@ -54,8 +54,14 @@ void add_settings(CLI::App& command, NodeSettings& settings) {
 }
 
 void bring_up(const LocalRequest& request) {
-  const ClusterFile cluster = lay_out_local_cluster(request);
-  const size_t found_running = start_local_cluster(cluster);
+  const LocalLayout layout = lay_out_local_cluster(request);
+  const ClusterFile& cluster = layout.cluster;
+  const std::vector<NodeId> started = start_local_cluster(cluster);
+  if (const auto bytes = layout.lower_memory_bytes) {
+    edit_local_cluster(cluster.path, [&](ClusterFile& file, Secrets&) { file.memory_bytes = *bytes; });
+    restart_local_nodes(cluster, started);
+  }
+  const size_t found_running = cluster.nodes.size() - started.size();
   fmt::print(stderr, "{} nodes are up. Their machines are only labels: all copies share one real disk.\n",
              cluster.nodes.size());
   spread_over_racks(cluster.path);

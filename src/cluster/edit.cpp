@@ -1,10 +1,13 @@
 // The keepers hold the bundle as one register, which commands change by Paxos, with the revision as its
 // ballot. It cannot be in the catalogue, since mending that takes changes to the bundle.
 //
-//   1. Fetch the keepers' highest bundle, and make the next from it.
+//   1. Fetch the keepers' highest bundle, and make the next from it. If they have accepted a higher one,
+//   which
+//      some node may run, first take that through the other steps.
 //   2. Claim a revision above all that they know of. Each grants it to one command, and says what it has now.
-//   3. Have them install the bundle, which each does only while that claim is its highest.
-//   4. Install it here, and send it to all nodes.
+//   3. Have them accept the bundle, which each does only while that claim is its highest. It is now agreed.
+//   4. Have them run it.
+//   5. Install it here, and send it to all nodes.
 //
 // A command that is overtaken at any keeper starts again.
 #include "cluster/edit.h"
@@ -36,6 +39,10 @@ constexpr int64_t kRetryMs = 200;
 // Keepers that were given up may have revisions that the rest never saw.
 constexpr uint64_t kRevisionsInGap = 1000;
 
+const pb::ConfigBundle& last_accepted(const pb::ConfigExchange& answer) {
+  return answer.claim().has_accepted() ? answer.claim().accepted() : answer.bundle();
+}
+
 // What some nodes have said.
 struct Answers {
   std::map<NodeId, pb::ConfigExchange> of;
@@ -50,6 +57,13 @@ struct Answers {
                         bundle.revision());
     };
     return of.empty() ? nullptr : &std::ranges::max_element(of, {}, rank)->second.bundle();
+  }
+  // The highest bundle, if it has only been accepted.
+  const pb::ConfigBundle* unfinished() const {
+    const pb::ConfigBundle* highest = newest();
+    for (const auto& [node, answer] : of)
+      if (replaces(answer.claim().accepted(), *highest)) highest = &answer.claim().accepted();
+    return highest == newest() ? nullptr : highest;
   }
   uint64_t highest_revision() const {
     uint64_t highest = 0;
@@ -166,57 +180,7 @@ struct Proposal {
   ClusterFile last;  // the file of `base`
 };
 
-Pulled pull(const Path& path) {
-  while (true) {
-    const Proposal own{ConfigFolder(path)};
-    if (own.cluster.local) {
-      refuse_running_copy(own.cluster);
-      refuse_unsent_edit(ConfigFolder(path));
-      return {};
-    }
-    Pulled pulled = ask_for_bundles(own.last, own.cluster);
-    if (pulled.of.empty() && !pulled.errors.empty())
-      fail(Fault::kFailed, "the nodes refuse {}, so nothing has changed ({})", path.parent_path().string(),
-           pulled.errors[0]);
-    ConfigFolder folder(path);
-    if (const pb::ConfigBundle* newest = pulled.newest()) adopt(folder, *newest);
-    refuse_unsent_edit(folder);
-    if (unedited(folder).keepers == own.last.keepers) return pulled;
-  }
-}
-
-bool has_leader(const ClusterFile& cluster) try {
-  ClusterClient client(cluster);
-  fetch_status(client, {.patience_ms = kLeaderMs});
-  return true;
-} catch (const Error& error) {
-  if (error.fault() != Fault::kUnreachable) throw;
-  return false;
-}
-
-// Only a leader knows how much the tables and takedowns need.
-void check_lowered_memory(const Proposal& own) try {
-  const ClusterFile& last = own.last;
-  // A local folder does not tell what it was edited from.
-  if (last.local ? !exchange(last, last.keepers, {}, kNodeProbeMs).has_most_of(last.keepers)
-                 : own.cluster.memory_bytes >= last.memory_bytes)
-    return;
-  ClusterClient client(last);
-  const uint64_t least_bytes = fetch_status(client, {.patience_ms = kLeaderMs}).least_memory_bytes();
-  if (own.cluster.memory_bytes < least_bytes)
-    fail(Fault::kFailed,
-         "the cluster's tables and takedowns need a memory_bytes of at least {} ({}), so nothing was sent: "
-         "raise it in {}, or first lift takedowns or remove tables",
-         least_bytes, format_size(least_bytes), own.cluster.path.string());
-} catch (const Error& error) {
-  if (error.fault() != Fault::kUnreachable) throw;
-  if (!own.last.local)
-    fail(Fault::kUnreachable,
-         "memory_bytes can be lowered only while the cluster has a leader, so nothing was sent: {}",
-         error.what());
-}
-
-// Steps 2 and 3. False if another command has got ahead, or if the answers are no longer enough.
+// Steps 2 to 4. False if another command has got ahead, or if the answers are no longer enough.
 bool agree(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBundle& base,
            const pb::ConfigBundle& next) {
   pb::ConfigExchange offer;
@@ -230,19 +194,87 @@ bool agree(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBun
            answers.errors[0]);
     return are_enough && std::ranges::all_of(answers.of, [&](const auto& entry) {
              return entry.second.claim().command() == offer.claim().command() &&
-                    is_expected(entry.first, entry.second.bundle().checksum());
+                    is_expected(entry.first, last_accepted(entry.second).checksum());
            });
   };
   *offer.mutable_bundle() = summary_of(next);
   if (!all_grant([&](NodeId node, uint64_t has) {
-        return has == base.checksum() || has == pulled.of.at(node).bundle().checksum();
+        return has == base.checksum() || has == last_accepted(pulled.of.at(node)).checksum();
       }))
     return false;
   *offer.mutable_bundle() = next;
-  return all_grant([&](NodeId, uint64_t has) { return has == next.checksum(); });
+  if (!all_grant([&](NodeId, uint64_t has) { return has == next.checksum(); })) return false;
+  offer.clear_claim();
+  return all_grant([](NodeId, uint64_t) { return true; });
 }
 
-// Steps 1 to 3. Returns the bundle on which the keepers have agreed.
+// Agrees anew on what a command was cut short in.
+void finish(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBundle& accepted) {
+  ClusterFile file = ClusterFile::parse(cluster.path, accepted.cluster_file());
+  file.revision = pulled.highest_revision() + 1;
+  pb::ConfigBundle again = next_bundle(accepted, accepted.cluster_file(), file,
+                                       {accepted.secrets().begin(), accepted.secrets().end()});
+  again.set_confirmed(file.revision);
+  if (!agree(cluster, pulled, accepted, again))
+    std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs)));
+}
+
+[[noreturn]] void fail_of_rivalry() {
+  fail(Fault::kFailed,
+       "other commands keep changing the cluster: see `prefixsort cluster status`, and run this again");
+}
+
+Pulled pull(const Path& path) {
+  for (const int64_t deadline_ms = steady_ms() + kRivalryMs; steady_ms() < deadline_ms;) {
+    const Proposal own{ConfigFolder(path)};
+    if (own.cluster.local) {
+      refuse_running_copy(own.cluster);
+      refuse_unsent_edit(ConfigFolder(path));
+      return {};
+    }
+    Pulled pulled = ask_for_bundles(own.last, own.cluster);
+    if (pulled.of.empty() && !pulled.errors.empty())
+      fail(Fault::kFailed, "the nodes refuse {}, so nothing has changed ({})", path.parent_path().string(),
+           pulled.errors[0]);
+    {
+      ConfigFolder folder(path);
+      if (const pb::ConfigBundle* newest = pulled.newest()) adopt(folder, *newest);
+      refuse_unsent_edit(folder);
+      if (unedited(folder).keepers != own.last.keepers) continue;
+    }
+    if (pulled.unfinished() == nullptr || !pulled.has_most_of(own.last.keepers)) return pulled;
+    finish(own.last, pulled, *pulled.unfinished());
+  }
+  fail_of_rivalry();
+}
+
+bool has_leader(const ClusterFile& cluster) try {
+  ClusterClient client(cluster);
+  fetch_status(client, {.patience_ms = kLeaderMs});
+  return true;
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnreachable) throw;
+  return false;
+}
+
+// Only a leader knows how much the tables and takedowns need.
+void check_lowered_memory(const ClusterFile& last, const ClusterFile& next) try {
+  if (next.memory_bytes >= last.memory_bytes) return;
+  ClusterClient client(last);
+  const uint64_t least_bytes = fetch_status(client, {.patience_ms = kLeaderMs}).least_memory_bytes();
+  if (next.memory_bytes < least_bytes)
+    fail(Fault::kFailed,
+         "the cluster's tables and takedowns need a memory_bytes of at least {} ({}), so nothing was sent: "
+         "raise it in {}, or first lift takedowns or remove tables",
+         least_bytes, format_size(least_bytes), next.path.string());
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnreachable) throw;
+  fail(Fault::kUnreachable,
+       "memory_bytes can be lowered only while the cluster has a leader, so nothing was sent: {}",
+       error.what());
+}
+
+// Steps 1 to 4. Returns the bundle on which the keepers have agreed.
 pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, Consent consent) {
   std::vector<std::string> offered;
   const int64_t deadline_ms = steady_ms() + kRivalryMs;
@@ -250,7 +282,7 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
        std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs)))) {
     const Pulled pulled = pull(path);
     const Proposal proposal{ConfigFolder(path)};
-    check_lowered_memory(proposal);
+    check_lowered_memory(proposal.last, proposal.cluster);
     // An earlier try may have taken effect after all, and must then only be confirmed.
     const bool is_made =
         std::ranges::any_of(offered, [&](const std::string& text) { return includes(proposal.base, text); });
@@ -264,15 +296,14 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
       next.set_confirmed(revision);
     } else if (needs_most) {
       fail(Fault::kUnreachable,
-           "too few keepers answer, so the cluster has not been changed: start them, or see `prefixsort "
-           "cluster "
-           "status`");
+           "too few keepers answer, so {}: start them, or see `prefixsort cluster status`",
+           offered.empty() ? "the cluster has not been changed"
+                           : "a later command may finish the change or drop it");
     }
     offered.push_back(next.cluster_file());
     if (agree(cluster, pulled, proposal.base, next)) return next;
   }
-  fail(Fault::kFailed,
-       "other commands keep changing the cluster: see `prefixsort cluster status`, and run this again");
+  fail_of_rivalry();
 }
 
 }  // namespace
@@ -336,12 +367,21 @@ Edited push_config(const Path& path) {
   return edited;
 }
 
+void edit_local_cluster(const Path& path, const ConfigChange& change) {
+  refuse_running_copy(ClusterFile::load(path));
+  // All nodes share this folder, so its lock is enough.
+  ConfigFolder folder(path);
+  const Proposal proposal(folder);
+  pb::ConfigBundle next =
+      proposal.make(std::max(proposal.cluster.revision, proposal.last.revision) + 1, change);
+  check_lowered_memory(proposal.last, ClusterFile::parse(path, next.cluster_file()));
+  next.set_confirmed(next.revision());
+  folder.install(next);
+}
+
 Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent) {
-  if (const ClusterFile cluster = ClusterFile::load(path); cluster.local) {
-    refuse_running_copy(cluster);
-    // All nodes share this folder, so its lock is enough.
-    ConfigFolder folder(path);
-    folder.install(Proposal(folder).make(folder.bundle().revision() + 1, change));
+  if (ClusterFile::load(path).local) {
+    edit_local_cluster(path, change);
   } else {
     const pb::ConfigBundle agreed = change_register(path, change, consent);
     ConfigFolder folder(path);
@@ -361,7 +401,6 @@ void confirm_config(const Path& path) {
 Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
   const Pulled pulled = pull(path);
   const Proposal own{ConfigFolder(path)};
-  if (own.cluster.local) check_lowered_memory(own);
   if (!own.cluster.local && pulled.of.empty())
     fail(Fault::kUnreachable,
          "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",

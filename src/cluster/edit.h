@@ -41,6 +41,9 @@ using ConfigChange = std::function<void(ClusterFile&, Secrets&)>;
 // node. Of two commands at once, one goes on from the other's result.
 Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent = Consent::kOfMostKeepers);
 
+// The same for a local cluster, whose nodes find the result in their folder. They need not run.
+void edit_local_cluster(const Path& path, const ConfigChange& change);
+
 // Once there is a leader again, makes the changes that only some keepers had agreed to final.
 void confirm_config(const Path& path);
 

@@ -140,15 +140,11 @@ ClusterFile create(ClusterFile& cluster, const std::optional<Path>& authority_ke
   cluster.check();
   create_secrets(cluster, authority_key);
   cluster.save();
-  if (!cluster.local) record_creation(cluster);
+  record_creation(cluster);
   return ClusterFile::load(cluster.path);
 }
 
-ClusterFile update_local_cluster(const Path& path, const LocalRequest& request) {
-  ClusterFile cluster = ClusterFile::load(path);
-  if (!cluster.local)
-    fail(Fault::kUsage, "{} is for real hosts: start `prefixsort node` on each, or give another --dir",
-         path.string());
+void apply(const LocalRequest& request, ClusterFile& cluster) {
   const size_t nodes = request.nodes.value_or(cluster.nodes.size());
   if (nodes < cluster.nodes.size())
     fail(Fault::kUsage,
@@ -161,13 +157,32 @@ ClusterFile update_local_cluster(const Path& path, const LocalRequest& request) 
   const size_t racks = request.racks.value_or(count_racks(before));
   if (racks > 0 && (request.racks || nodes > before.nodes.size())) deal_to_racks(cluster, racks);
   if (cluster.nodes != before.nodes) top_up_keepers(cluster);
-  if (cluster != before) cluster.save();
-  return cluster;
+}
+
+LocalLayout update_local_cluster(const Path& path, const LocalRequest& request) {
+  if (!ClusterFile::load(path).local)
+    fail(Fault::kUsage, "{} is for real hosts: start `prefixsort node` on each, or give another --dir",
+         path.string());
+  ClusterFile wanted = pull_config(path);
+  const pb::ConfigBundle installed = installed_bundle(wanted);
+  const ClusterFile agreed = ClusterFile::parse(path, installed.cluster_file());
+  apply(request.settings, wanted);
+  if (request.racks) deal_to_racks(wanted, *request.racks);
+  // A mere restart writes nothing, since the disk may be full.
+  if (wanted == agreed && request.nodes.value_or(agreed.nodes.size()) == agreed.nodes.size() &&
+      installed.confirmed() != 0)
+    return {agreed};
+  edit_local_cluster(path, [&](ClusterFile& cluster, Secrets&) {
+    apply(request, cluster);
+    cluster.memory_bytes = std::max(cluster.memory_bytes, agreed.memory_bytes);
+  });
+  return {ClusterFile::load(path),
+          wanted.memory_bytes < agreed.memory_bytes ? std::optional(wanted.memory_bytes) : std::nullopt};
 }
 
 }  // namespace
 
-ClusterFile lay_out_local_cluster(const LocalRequest& request) {
+LocalLayout lay_out_local_cluster(const LocalRequest& request) {
   if (request.nodes) require_three_machines(*request.nodes, "raise --nodes");
   if (request.machines) require_three_machines(*request.machines, "raise --machines");
   if (request.nodes && request.machines > request.nodes)
@@ -181,16 +196,17 @@ ClusterFile lay_out_local_cluster(const LocalRequest& request) {
       blank_cluster(weakly_canonical(absolute(request.folder) / "cluster.json").parent_path());
   if (!request.nodes && !exists(cluster.path)) fail(Fault::kUsage, "a new cluster needs --nodes N");
   make_folder(cluster.path.parent_path());
-  if (exists(cluster.path) && ClusterFile::load(cluster.path).local)
-    pull_config(cluster.path);  // a stale edit
-  const File lock = lock_folder(cluster.path.parent_path());
-  if (exists(cluster.path)) return update_local_cluster(cluster.path, request);
+  std::optional lock = lock_folder(cluster.path.parent_path());
+  if (exists(cluster.path)) {
+    lock.reset();
+    return update_local_cluster(cluster.path, request);
+  }
   cluster.local = true;
   cluster.threads = std::max<size_t>(1, usable_cores() / *request.nodes);
   apply(request.settings, cluster);
   grow_local_cluster(cluster, *request.nodes, request.machines);
   if (request.racks) deal_to_racks(cluster, *request.racks);
-  return create(cluster, {});
+  return {create(cluster, {})};
 }
 
 ClusterFile lay_out_hosts(const HostsRequest& request) {

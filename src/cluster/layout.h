@@ -22,8 +22,15 @@ struct LocalRequest {
   NodeSettings settings;
 };
 
-// Writes the file and secrets of a cluster on loopback, or brings an existing file up to the request.
-ClusterFile lay_out_local_cluster(const LocalRequest& request);
+struct LocalLayout {
+  ClusterFile cluster;
+  std::optional<uint64_t>
+      lower_memory_bytes{};  // asked for, but left out, since only a leader can check that
+};
+
+// Writes the file and secrets of a cluster on loopback, or applies the request and any edit to an existing
+// one.
+LocalLayout lay_out_local_cluster(const LocalRequest& request);
 
 struct Host {
   std::string name;

@@ -101,13 +101,16 @@ class Startup {
       while (!member_is_ready(etcd, member)) keep_waiting_for(members_[member]);
   }
 
-  // Returns how many were running already.
-  size_t start_nodes() {
+  // Returns those that were not running.
+  std::vector<NodeId> start_nodes() {
     const File lock = lock_folder(pid_folder(cluster_));
-    for (size_t node = 0; node < cluster_.nodes.size(); ++node)
+    std::vector<NodeId> started;
+    for (NodeId node = 0; node < cluster_.nodes.size(); ++node) {
       nodes_.push_back(ensure_running(cluster_, "node", "--name", cluster_.nodes[node].name,
                                       node_pid_file(cluster_, node)));
-    return std::ranges::count_if(nodes_, &Started::was_running);
+      if (!nodes_.back().was_running) started.push_back(node);
+    }
+    return started;
   }
 
   void await_nodes() {
@@ -162,7 +165,7 @@ class Startup {
 
 }  // namespace
 
-size_t start_local_cluster(const ClusterFile& cluster) {
+std::vector<NodeId> start_local_cluster(const ClusterFile& cluster) {
   etcd_minor_version();
   make_folder(pid_folder(cluster));
   make_folder(log_folder(cluster));
@@ -170,9 +173,16 @@ size_t start_local_cluster(const ClusterFile& cluster) {
   startup.start_members();
   // Nodes that find no quorum keep asking, and many of them would hold up etcd's own election.
   startup.await_members();
-  const size_t found_running = startup.start_nodes();
+  std::vector<NodeId> started = startup.start_nodes();
   startup.await_nodes();
-  return found_running;
+  return started;
+}
+
+void restart_local_nodes(const ClusterFile& cluster, const std::vector<NodeId>& nodes) {
+  std::vector<Path> files(nodes.size());
+  std::ranges::transform(nodes, files.begin(), [&](NodeId node) { return node_pid_file(cluster, node); });
+  end_processes(load_all(files));
+  start_local_cluster(cluster);
 }
 
 void start_local_member(const ClusterFile& cluster, size_t member) {

@@ -40,7 +40,8 @@ Stage stage_of(const Secrets& secrets) {
 // gone on to it. It does not become the token, as it may have been stolen since.
 void announce(Secrets& secrets, const std::string& name) {
   std::string& next = secrets[name + kNextEnding];
-  next = next.empty() ? create_token() : create_token().append(kTokenSeparator).append(next);
+  if (!next.empty()) next.insert(0, kTokenSeparator);
+  next.insert(0, create_token(identity_of(secrets.at(kTokenName))));
 }
 
 std::string last_announced(const Secrets& secrets, const std::string& name) {

@@ -15,6 +15,7 @@
 
 #include "base/error.h"
 #include "catalog/config/host_port.h"
+#include "catalog/config/tokens.h"
 #include "catalog/etcd/moved_members.h"
 
 namespace prefixsort {
@@ -202,7 +203,7 @@ Path authority_key_path(const ClusterFile& cluster, const std::optional<Path>& g
 
 }  // namespace
 
-std::string create_token() { return random_hex(32) + "\n"; }
+std::string create_token(const std::string& identity) { return identity + random_hex(32) + "\n"; }
 
 void create_secrets(const ClusterFile& cluster, const std::optional<Path>& authority_key) {
   make_folder(cluster.secrets);
@@ -216,8 +217,9 @@ void create_secrets(const ClusterFile& cluster, const std::optional<Path>& autho
   } catch (const Error& error) {
     fail(error.fault(), "{}: say with --authority-key where the authority's key may go", error.what());
   }
-  write_file(cluster.token_file(), create_token());
-  write_file(cluster.read_only_token_file(), create_token());
+  const std::string identity = fmt::format("{}{}_", kIdentityMark, random_hex(8));
+  write_file(cluster.token_file(), create_token(identity));
+  write_file(cluster.read_only_token_file(), create_token(identity));
   const Key key = create_key();
   write_file(cluster.authority_file(), sign_authority(authority, authority));
   write_file(cluster.key_file(), key_text(key));

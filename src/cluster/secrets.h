@@ -7,7 +7,7 @@ namespace prefixsort {
 // Makes the tokens, an authority, and one certificate that names every host. The authority's key goes to
 // `authority_key`, by default beside the cluster's folder, so that it is not copied to the hosts with that.
 void create_secrets(const ClusterFile& cluster, const std::optional<Path>& authority_key);
-std::string create_token();
+std::string create_token(const std::string& identity);
 
 // Where the authority's key is. Throws if it is not here.
 Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& given);

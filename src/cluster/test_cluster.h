@@ -28,7 +28,7 @@ class TestCluster {
   explicit TestCluster(size_t nodes = 3) : catalogs_(nodes) {
     std::string name = std::filesystem::temp_directory_path() / "prefixsort-test-XXXXXX";
     folder_ = ::mkdtemp(name.data());
-    file = lay_out_local_cluster({.folder = folder_, .nodes = nodes});
+    file = lay_out_local_cluster({.folder = folder_, .nodes = nodes}).cluster;
     make_folder(pid_folder(file));
     for (size_t member = 0; member < members_.size(); ++member) start_etcd(member);
     for (NodeId node = 0; node < nodes; ++node) start_node(node);

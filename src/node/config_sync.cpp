@@ -81,14 +81,19 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
     const std::scoped_lock lock(mutex_);
     if (const auto own = agreed_.get(); own->bundle.checksum() == offer.bundle().checksum())
       agreed_.take(own->bundle);
+    if (is_keeper(*agreed_.cluster(), self_)) next_ms_ = 0;  // the command may die before it tells the others
   } else if (!is_local) {
     const std::scoped_lock lock(mutex_);
-    claim = grant_claim(*agreed_.cluster(), offer.claim());
-    if (has_files(offer) && claim.command() == offer.claim().command() &&
-        replaces(offer.bundle(), agreed_.get()->bundle)) {
-      agreed_.take(offer.bundle());
-      next_ms_ = 0;  // the command may be killed before it has told the others
+    const auto own = agreed_.get();
+    claim = offer.claim();
+    if (has_files(offer) && replaces(offer.bundle(), own->bundle)) {
+      require_whole(offer.bundle());
+      *claim.mutable_accepted() = offer.bundle();
     }
+    claim = grant_claim(own->cluster, claim);
+    // A new cluster's folder may have been copied over the one that it was accepted in.
+    if (!replaces(claim.accepted(), own->bundle) || identity_of(claim.accepted()) != identity_of(own->bundle))
+      claim.clear_accepted();
   }
   if (has_files(offer)) check_secrets(*agreed_.cluster());
   pb::ConfigExchange answer =

@@ -27,9 +27,9 @@ uint64_t mark_of_token(const pb::ConfigBundle& bundle) {
   return checksum(tokens_in(bundle, kTokenName).at(0));
 }
 
-bool knows_token(const pb::RememberedConfig& memory, uint64_t mark) {
-  return std::ranges::count(memory.known_tokens(), mark) > 0 ||
-         std::ranges::count(memory.bundle().ancestors(), mark) > 0;
+bool has_all_nodes_of(const ClusterFile& later, const ClusterFile& earlier) {
+  return std::ranges::mismatch(earlier.nodes, later.nodes, {}, &NodeConfig::address, &NodeConfig::address)
+             .in1 == earlier.nodes.end();
 }
 
 // The other folder has the bundle too, and so have the keepers.
@@ -46,7 +46,7 @@ AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
                                                                          : data_folder_ / "agreed/secrets") {
   check_tokens(file_);
   if (file_.local) {
-    follow(read_bundle(file_, read_file(file_.path)));
+    follow(installed_bundle(file_));
     follow_files();
     return;
   }
@@ -57,13 +57,12 @@ AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
 }
 
 pb::ConfigBundle AgreedConfig::choose_first() {
-  const uint64_t token_on_host = checksum(watch_tokens(file_.token_file())().at(0));
-  known_tokens_ = {token_on_host};
+  const std::string token_on_host = watch_tokens(file_.token_file())().at(0);
+  const std::string identity = identity_of(token_on_host);
   pb::RememberedConfig memory;
   const bool has_memory = exists(data_folder_ / kMemoryName);
-  // An unknown token is a later one, or that of a new `cluster init`.
   if (!has_memory || !memory.ParseFromString(read_file(data_folder_ / kMemoryName)) ||
-      !is_intact(memory.bundle()) || !knows_token(memory, token_on_host)) {
+      !is_intact(memory.bundle()) || identity_of(memory.bundle()) != identity) {
     const ConfigFolder folder(file_.path);
     const bool is_upgrade = !has_memory && exists(data_folder_ / "data");
     return is_upgrade ? folder.as_earlier_releases_ran_it() : folder.bundle();
@@ -75,6 +74,13 @@ pb::ConfigBundle AgreedConfig::choose_first() {
   } catch (const std::exception& error) {
     log("cluster_file_ignored", "{}", error.what());
   }
+  // Clusters of earlier releases have no identity, so it takes something else in common.
+  if (identity.empty() && !known_tokens_.contains(checksum(token_on_host)) &&
+      !has_all_nodes_of(ClusterFile::parse(file_.path, memory.bundle().cluster_file()), file_))
+    fail(Fault::kFailed,
+         "{} has other secrets and addresses than {} remembers, and is not later: copy the cluster's current "
+         "folder here, or if this is it, delete that file",
+         file_.path.parent_path().string(), (data_folder_ / kMemoryName).string());
   return memory.bundle();
 }
 
@@ -157,7 +163,7 @@ void AgreedConfig::follow_files() {
   const std::vector<uint64_t> versions = file_versions(bundle_files(file_));
   try {
     if (std::exchange(file_versions_, versions) != versions) {
-      const pb::ConfigBundle bundle = read_bundle(file_, read_file(file_.path));
+      const pb::ConfigBundle bundle = installed_bundle(file_);
       if (bundle.revision() < get()->bundle.revision())
         fail(Fault::kStale, "{} has gone back to revision {}", file_.path.string(), bundle.revision());
       if (bundle.checksum() != get()->bundle.checksum()) follow(bundle);

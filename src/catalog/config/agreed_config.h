@@ -13,7 +13,7 @@ namespace prefixsort {
 // An edit of the host's cluster file changes neither (journal/agreed-configuration.md). Thread-safe, and the
 // public const methods never touch a disk.
 //
-// The nodes of a local cluster share one folder, so there the files themselves are the agreement.
+// The nodes of a local cluster share one folder, so there its record is the agreement.
 class AgreedConfig {
  public:
   struct State {
@@ -23,7 +23,7 @@ class AgreedConfig {
     std::vector<std::string> read_only_tokens;
   };
 
-  // Begins with what the node's data folder remembers, unless the host's folder has a later bundle, or is
+  // Begins with what the node's data folder remembers, unless the host's folder proves to be later, or
   // another cluster's. `file` is the cluster file as it is on disk.
   AgreedConfig(ClusterFile file, NodeId self);
 
@@ -33,7 +33,7 @@ class AgreedConfig {
   // Runs this bundle from now on, and stores it in both folders. Throws if it cannot be stored where etcd
   // reads the secrets, but runs it even then. Callers take turns.
   void take(const pb::ConfigBundle& bundle);
-  // For a local cluster: reads the files again if they have changed. Logs and ignores wrong ones.
+  // For a local cluster: reads the folder again if it has changed. Logs and ignores a wrong one.
   void follow_files();
   // From now on a bundle that drops nodes is only stored, since their ids are in use.
   void pin_nodes() { has_pinned_nodes_ = true; }

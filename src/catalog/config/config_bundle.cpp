@@ -1,8 +1,8 @@
 // Beside the secrets, each as one message of messages.proto:
 //
-//   installed   the ConfigBundle that was last installed; a local cluster uses it only to see a stale edit
+//   installed   the ConfigBundle that was last installed
 //   pending     the ConfigBundle that is being installed
-//   claim       the highest ConfigClaim that a keeper has granted
+//   claim       the highest ConfigClaim that a keeper has granted, with the bundle that it last accepted
 #include "catalog/config/config_bundle.h"
 
 #include <unistd.h>
@@ -55,6 +55,24 @@ bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
   const auto found = record.secrets().find(kTokenName);
   return found != record.secrets().end() &&
          (!exists(cluster.token_file()) || bare(read_file(cluster.token_file())) == bare(found->second));
+}
+
+bool is_record_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
+  // Up to release 0.7.0, `cluster up` changed the file without a record, and no command confirmed a local
+  // one.
+  if (cluster.local && record.confirmed() == 0 && record.revision() <= cluster.revision) return false;
+  // Another cluster's files may have been copied here without their record.
+  return has_token_of(cluster, record) && is_intact(record) &&
+         ClusterFile::parse(cluster.path, record.cluster_file()).revision == record.revision();
+}
+
+pb::ConfigBundle read_bundle(const ClusterFile& cluster, const std::string& text) {
+  Secrets secrets;
+  for (const Path& path : shared_secrets(cluster.secrets))
+    if (exists(path)) secrets[path.filename()] = read_file(path);
+  pb::ConfigBundle bundle;
+  fill(bundle, ClusterFile::parse(cluster.path, text).revision, text, secrets);
+  return bundle;
 }
 
 // The further tokens of a rotation that are on disk, although the record has none of that name.
@@ -129,9 +147,6 @@ pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edit
   next.set_confirmed(base.confirmed());
   next.mutable_ancestors()->Add(base.ancestors().end() - std::min(base.ancestors_size(), kMostAncestors),
                                 base.ancestors().end());
-  // By this a node knows an ended token, even one that it never had.
-  if (const std::string token = tokens_in(base, kTokenName).at(0); token != tokens_in(next, kTokenName).at(0))
-    next.add_ancestors(checksum(token));
   next.add_ancestors(checksum(base.cluster_file()));
   if (edited != base.cluster_file()) next.add_ancestors(checksum(edited));
   return next;
@@ -146,13 +161,11 @@ pb::ConfigBundle summary_of(const pb::ConfigBundle& bundle) {
   return summary;
 }
 
-pb::ConfigBundle read_bundle(const ClusterFile& cluster, const std::string& text) {
-  Secrets secrets;
-  for (const Path& path : shared_secrets(cluster.secrets))
-    if (exists(path)) secrets[path.filename()] = read_file(path);
-  pb::ConfigBundle bundle;
-  fill(bundle, ClusterFile::parse(cluster.path, text).revision, text, secrets);
-  return bundle;
+pb::ConfigBundle installed_bundle(const ClusterFile& cluster) {
+  const std::string text = read_file(cluster.path);
+  const auto record = read_message<pb::ConfigBundle>(record_file(cluster));
+  return record && is_record_of(ClusterFile::parse(cluster.path, text), *record) ? *record
+                                                                                 : read_bundle(cluster, text);
 }
 
 ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster_path.parent_path())) {
@@ -178,10 +191,7 @@ void ConfigFolder::read() {
   text_ = read_file(cluster_.path);
   cluster_ = ClusterFile::parse(cluster_.path, text_);
   auto record = read_message<pb::ConfigBundle>(record_file(cluster_));
-  if (cluster_.local && record && record->revision() <= cluster_.revision) record.reset();
-  // Another cluster's files may have been copied here without their record.
-  has_record_ = record && has_token_of(cluster_, *record) && is_intact(*record) &&
-                ClusterFile::parse(cluster_.path, record->cluster_file()).revision == record->revision();
+  has_record_ = record && is_record_of(cluster_, *record);
   const bool is_new = record && record->cluster_file().empty() && cluster_.revision <= 1;
   is_as_created_ = is_new && includes(*record, text_);
   is_first_edit_ = is_new && !is_as_created_;
@@ -253,20 +263,28 @@ pb::ConfigClaim grant_claim(const ClusterFile& cluster, const pb::ConfigClaim& w
   const File lock = lock_folder(cluster.path.parent_path());
   const Path path = cluster.secrets / "claim";
   pb::ConfigClaim granted = read_message<pb::ConfigClaim>(path).value_or(pb::ConfigClaim());
-  if (wanted.revision() <= granted.revision()) return granted;
-  write_for_owner(path, wanted.SerializeAsString());
-  return wanted;
+  const bool accepts = wanted.has_accepted() && wanted.command() == granted.command();
+  if (wanted.revision() <= granted.revision() && !accepts) return granted;
+  granted.set_revision(wanted.revision());
+  granted.set_command(wanted.command());
+  if (wanted.has_accepted()) *granted.mutable_accepted() = wanted.accepted();
+  write_for_owner(path, granted.SerializeAsString());
+  return granted;
 }
 
 void record_creation(const ClusterFile& cluster) {
   pb::ConfigBundle record;
+  if (cluster.local) {
+    record = read_bundle(cluster, read_file(cluster.path));
+    record.set_confirmed(record.revision());
+  }
   record.add_ancestors(checksum(read_file(cluster.path)));
   write_for_owner(record_file(cluster), record.SerializeAsString());
 }
 
 std::vector<Path> bundle_files(const ClusterFile& cluster) {
   std::vector<Path> paths = shared_secrets(cluster.secrets);
-  paths.push_back(cluster.path);
+  paths.insert(paths.end(), {record_file(cluster), cluster.path});
   return paths;
 }
 
@@ -278,9 +296,8 @@ bool finish_install(const ClusterFile& cluster) {
 
 void sync_config(const ClusterFile& cluster) {
   const Path folder = cluster.path.parent_path();
-  std::vector<Path> paths = shared_secrets(cluster.secrets);
-  paths.insert(paths.end(),
-               {record_file(cluster), cluster.path, cluster.secrets, folder, folder.parent_path()});
+  std::vector<Path> paths = bundle_files(cluster);
+  paths.insert(paths.end(), {cluster.secrets, folder, folder.parent_path()});
   for (const Path& path : paths)
     if (::access(path.c_str(), R_OK) == 0) File::open(path).sync();
 }

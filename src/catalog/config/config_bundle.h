@@ -30,8 +30,8 @@ pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edit
                              const ClusterFile& cluster, const Secrets& secrets);
 // Enough of it to compare it with another.
 pb::ConfigBundle summary_of(const pb::ConfigBundle& bundle);
-// This text of the cluster file, with the secrets as they are on disk.
-pb::ConfigBundle read_bundle(const ClusterFile& cluster, const std::string& text);
+// As ConfigFolder::bundle, but it takes no lock and mends nothing.
+pb::ConfigBundle installed_bundle(const ClusterFile& cluster);
 
 // One copy of the cluster's folder, which is locked while this exists. It is a cache of the agreed bundle. An
 // edit of its cluster file is a proposal, whatever revision that states.
@@ -78,13 +78,14 @@ class ConfigFolder {
 };
 
 // Gives a new cluster's folder a record without a bundle, so that it may be edited before the first start,
-// and replaces the record of any folder that it is copied over.
+// and replaces the record of any folder that it is copied over. A local cluster's has its first bundle.
 void record_creation(const ClusterFile& cluster);
-// Records the claim, unless that revision or a later one has been claimed. Returns the one that stands.
+// Records the claim, unless another command has claimed that revision or a later one. The last accepted
+// bundle stays unless the claim has one. Returns the claim that stands.
 pb::ConfigClaim grant_claim(const ClusterFile& cluster, const pb::ConfigClaim& wanted);
 void write_if_changed(const Path& path, const std::string& bytes, unsigned mode = 0600);
 void write_secrets(const Path& folder, const pb::ConfigBundle& bundle);
-// The cluster file and the secrets.
+// The cluster file, the secrets and their record.
 std::vector<Path> bundle_files(const ClusterFile& cluster);
 // Completes an install that a crash has cut short, which may have left a key without its certificate.
 // Returns whether there was one.

@@ -19,8 +19,8 @@ bool is_open_to_others(const Path& path) {
 }
 
 void require_private(const Path& path, const std::string& token) {
-  // The record of the last change holds the tokens too.
-  for (const Path& holder : {path, path.parent_path() / "installed"})
+  // The records of the last change hold the tokens too.
+  for (const Path& holder : {path, path.parent_path() / "installed", path.parent_path() / "claim"})
     if (is_open_to_others(holder) && read_file(holder).find(token) != std::string::npos)
       fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", holder.string());
 }
@@ -70,6 +70,12 @@ std::vector<std::string> tokens_in(const pb::ConfigBundle& bundle, const std::st
       add_tokens(found->first, found->second, tokens);
   return tokens;
 }
+
+std::string identity_of(std::string_view token) {
+  return std::string(token.starts_with(kIdentityMark) ? token.substr(0, token.rfind('_') + 1) : "");
+}
+
+std::string identity_of(const pb::ConfigBundle& bundle) { return identity_of(latest_token(bundle)); }
 
 std::string latest_token(const pb::ConfigBundle& bundle) {
   const bool is_announced = bundle.secrets().contains(std::string(kTokenName) + kNextEnding);

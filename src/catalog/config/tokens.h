@@ -31,6 +31,11 @@ TokenSource tokens_of(const ClusterFile& cluster);
 
 // The valid tokens of the file of this name, in the same order.
 std::vector<std::string> tokens_in(const pb::ConfigBundle& bundle, const std::string& name);
+// The start that all tokens of a cluster have, such as "ps_0123456789abcdef_". `cluster init` draws it. It is
+// empty if release 0.7.0 or an earlier one made the cluster.
+constexpr std::string_view kIdentityMark = "ps_";
+std::string identity_of(std::string_view token);
+std::string identity_of(const pb::ConfigBundle& bundle);
 // The full token that was made last.
 std::string latest_token(const pb::ConfigBundle& bundle);
 

@@ -1,4 +1,6 @@
-"""As `memory-lowered-while-stopped`, but for a cluster of `cluster up`, whose nodes run the file as it is."""
+"""As `memory-lowered-while-stopped`, but for a cluster of `cluster up`.
+
+No node exceeds `--memory`, or else `up` refuses the edit, says why, and leaves the cluster as it was."""
 
 import json
 
@@ -13,8 +15,10 @@ def show(control):
     c.must("takedown", "add", "t", "--keys", url_file(ROOT + "/hidden", "500K" if control else "16M"))
     c.must("cluster", "down")
     c.file.write_text(json.dumps(c.config() | {"memory_bytes": 64 << 20}))
-    c.start_all()
+    status, _, said = c.attempt("cluster", "up", "--dir", c.folder, show=True)
     c.must("cat", "t")
     c.must("verify", "t")
-    peaks = c.peaks()
-    return max(peaks.values()) > 64, f"the nodes' peaks are {peaks} MiB"
+    memory, peaks = c.config()["memory_bytes"], c.peaks()
+    if status != 0:
+        return control or "takedowns" not in said or memory != 2 << 30, f"the edit was refused: {said}"
+    return memory != 64 << 20 or max(peaks.values()) > 64, f"the nodes' peaks are {peaks} MiB"
