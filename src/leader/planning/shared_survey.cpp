@@ -10,10 +10,19 @@ namespace {
 
 constexpr unsigned kPromptRounds = 3;  // arrivals and one stale machine may take so many
 constexpr int64_t kLongestPauseMs = 32'000;
-constexpr int64_t kSlowness = 8;  // a mount that is so much slower than all others counts as hanging
+constexpr int64_t kSlowness = 8;  // a mount that is so much slower than most counts as hanging
 constexpr int kMostHolders = 4;
 
 }  // namespace
+
+SharedSurvey::SharedSurvey(RunningJob& job, pb::ListInput request) : job_(job), request_(std::move(request)) {
+  for (const uint64_t node : to_ids(job.record.objections().nodes())) {
+    Witness& witness = witnesses_[job.world.machine(static_cast<NodeId>(node))];
+    witness.node = static_cast<NodeId>(node);
+    witness.has_objected = true;
+    witness.differs_on = job.record.objections().differs_on();
+  }
+}
 
 std::optional<pb::ListedInput> SharedSurvey::advance() {
   choose_witnesses();
@@ -40,8 +49,7 @@ void SharedSurvey::choose_witnesses() {
 // What hangs on a node may be another job's mount, so each call gets a moment.
 bool SharedSurvey::is_awaited(const Witness& witness) const {
   if (!witness.asked_ms || !job_.world.up(witness.node)) return false;
-  const int64_t others_ms = &witness == slowest_ ? longest_of_rest_ms_ : longest_ms_;
-  const int64_t late_ms = job_.now_ms() - *witness.asked_ms - (kSlowness * others_ms);
+  const int64_t late_ms = job_.now_ms() - *witness.asked_ms - (kSlowness * usual_ms_);
   if (!is_usable(witness.node)) return late_ms < HangWatch::kFirstLimitMs / 10;
   return views_ < 2 || late_ms < HangWatch::kFirstLimitMs;
 }
@@ -100,12 +108,7 @@ void SharedSurvey::take(Witness& witness, const pb::ListInput& asked, unsigned r
     witness.error = reply.error->fault() == Fault::kUnreachable ? "" : reply.error->what();
     return;
   }
-  if (&witness != slowest_)
-    longest_of_rest_ms_ = std::max(longest_of_rest_ms_, std::min(took_ms, longest_ms_));
-  if (took_ms > longest_ms_) {
-    longest_ms_ = took_ms;
-    slowest_ = &witness;
-  }
+  note_time(witness, took_ms);
   auto listed = parse<pb::ListedInput>(reply.body);
   if (asked.has_check()) {
     if (round == round_) witness.verdict = listed.verdict();
@@ -121,6 +124,17 @@ void SharedSurvey::take(Witness& witness, const pb::ListInput& asked, unsigned r
         fmt::format("no file matches {}; check the pattern and the nodes' input roots", listed.unmatched());
   else if (round == round_ && &witness == lister_)
     list_ = std::move(listed);
+}
+
+// Only machines that a list cannot do without set the pace, so crawling ones earn no time by their answers.
+void SharedSurvey::note_time(Witness& witness, int64_t took_ms) {
+  witness.longest_ms = std::max(witness.longest_ms.value_or(0), took_ms);
+  std::vector<int64_t> times;
+  for (const Witness& one : witnesses_ | std::views::values)
+    if (one.longest_ms) times.push_back(*one.longest_ms);
+  const auto usual = times.begin() + std::min(std::ssize(witnesses_) / 2, std::ssize(times) - 1);
+  std::ranges::nth_element(times, usual);
+  usual_ms_ = *usual;
 }
 
 // Fewer may be at fault themselves, as with a broken mount or a stale key.
@@ -183,7 +197,24 @@ std::optional<pb::ListedInput> SharedSurvey::judge() {
   return list_;
 }
 
+// For the next leader, to whom these machines may not answer.
+void SharedSurvey::store_objections() {
+  pb::JobRecord record = job_.context.records.job(job_.record.id());
+  Ids objectors;
+  for (const Witness& one : witnesses_ | std::views::values) {
+    if (!one.has_objected) continue;
+    objectors.push_back(one.node);
+    record.mutable_objections()->set_differs_on(one.differs_on);
+  }
+  std::ranges::sort(objectors);
+  if (objectors == to_ids(record.objections().nodes())) return;
+  *record.mutable_objections()->mutable_nodes() = to_id_set(objectors);
+  job_.budget.charge((record.ByteSizeLong() + PlanBudget::kTaskBytes) * (job_.keepers + 2));
+  job_.context.records.write(Records::Change().put_job(record), job_.charge());
+}
+
 void SharedSurvey::end_round(const std::string& reason) {
+  store_objections();
   const bool is_stuck = round_ >= kPromptRounds || lister_->asked_ms;
   if (is_stuck) job_.listing_awaits = reason.empty() ? "no node could be reached to list the input" : reason;
   if (round_ >= kPromptRounds)

@@ -13,7 +13,7 @@ namespace prefixsort {
 // more than are passed over. Otherwise a machine that differs makes the next round's list.
 class SharedSurvey {
  public:
-  SharedSurvey(RunningJob& job, pb::ListInput request) : job_(job), request_(std::move(request)) {}
+  SharedSurvey(RunningJob& job, pb::ListInput request);
 
   // Returns the list once it is proved. It may set the job's failure, or what its listing waits for.
   std::optional<pb::ListedInput> advance();
@@ -22,7 +22,8 @@ class SharedSurvey {
   // Stands for one machine.
   struct Witness {
     NodeId node = kNoNode;
-    std::optional<int64_t> asked_ms;  // while its call is open
+    std::optional<int64_t> asked_ms;    // while its call is open
+    std::optional<int64_t> longest_ms;  // of the calls that it has answered
     unsigned calls = 0;
     unsigned lists = 0;                               // that it was asked to make
     std::optional<uint64_t> fingerprint;              // of its own walk
@@ -41,9 +42,11 @@ class SharedSurvey {
   void ask(Witness& witness, const pb::ListInput& list);
   void ask_witnesses();
   void take(Witness& witness, const pb::ListInput& asked, unsigned round, const Reply& reply);
+  void note_time(Witness& witness, int64_t took_ms);
   void check_errors();
   std::optional<pb::ListedInput> judge();
   void end_round(const std::string& reason);
+  void store_objections();
 
   RunningJob& job_;
   const pb::ListInput request_;
@@ -52,10 +55,7 @@ class SharedSurvey {
   std::optional<pb::ListedInput> list_;
   unsigned round_ = 0;
   int64_t next_round_ms_ = 0;
-  int64_t longest_ms_ = 0;  // of the calls that were answered
-  // A crawling machine must not earn more time by its own slow answers.
-  const Witness* slowest_ = nullptr;
-  int64_t longest_of_rest_ms_ = 0;
+  int64_t usual_ms_ = 0;  // in which most machines have answered
   unsigned views_ = 0;
 };
 
