@@ -29,7 +29,7 @@ These options were weighed by argument, not built:
 | A node proposes the edit that it finds | The edit would take effect at a moment that nobody chose, between two nights' jobs. Only `sync` proposes |
 | A node refuses to start on an edit that moves it | A stopped cluster could never agree on its move. So it waits at the new address, and answers only `sync` |
 
-A data folder lists checksums of the tokens that its node has had, and a bundle those of the tokens before its own. A host's folder with another token is later or from a new `cluster init`, and wins. That keeps restoring onto new hosts as it was.
+A host's folder wins over the data folder only with proof: a later bundle, or [another cluster's identity](#three-gaps-that-were-closed-later). That keeps restoring onto new hosts as it was.
 
 A data folder of an earlier release has no bundle. Its node takes a raised file once, since 0.6.0's commands leave nothing else, and stores it with one rename before it writes anything else.
 No command made that bundle, so it spreads only if most keepers run it, and it is checked for doubled hosts as a new cluster's is.
@@ -71,12 +71,22 @@ It also judged the changed tests. `--accept-loss` is rightly added: after a blac
 That case and `recover-after-snapshot` held after any failure, so they now demand a refusal that names the option. `memory-lowered-while-stopped` and `raised-revision-without-record` rested on nodes running an unagreed file, and are as strict as the rule allows.
 In `leader-restart-accepts-crlf-list` only the wait changed: the kill still comes after all of that night's ranges, while the job runs.
 
+## Three gaps that were closed later
+
+**Any unknown token passed for a new cluster's** (`old-folder-after-upgrade`), since earlier releases listed no ended ones. `cluster init` now draws an *identity*, with which all of the cluster's tokens start.
+A file of its own could be left behind or left over when folders are copied, and a field of the cluster file can be edited. A token cannot be parted from its own start.
+Clusters of earlier releases have none. There a token that the node has had, or the same nodes' addresses, mark an old copy. With neither, the node refuses to start, and says what to do.
+The authorities' chain of signatures would have proved descent too, but for only three rotations.
+
+**Local nodes ran any edit** (`local-memory-lowered-while-stopped`). They now run their folder's record, and `cluster up` makes the next one with the checks of `sync`. Only a leader can check lower memory,
+so `up` starts with the old size, asks, and restarts the nodes. Paxos among local nodes would have removed the special case, but a stopped cluster must be able to change its ports.
+The case demanded that 16 MB of takedowns fit 64 MiB, which no check can bring about. Like its twin for real hosts, it now takes a refusal that names the cause.
+
+**A keeper ran a bundle as soon as it had accepted it.** In `lone-keeper-runs-unagreed-change`, `sync` said that the cluster had not been changed, while one keeper of four ran the change. A keeper now stores what it accepts
+beside its claim, and runs it in a further round. The next command first finishes any accepted bundle that it finds, since a node that is away may run it (`accepted-change-is-forgotten`).
+The first version kept an accepted bundle for as long as it outranked the running one. `second-upgrade-revives-old-token` caught that: release 0.6.0 confirms nothing, so an old accepted bundle outranked its rotation. It now needs the higher revision.
+
 ## What is left
 
-A keeper runs a bundle once it has accepted it, a moment before most have. It has passed the checks, and most keepers have granted its claim. An `add` without a quorum is run by the nodes that answer,
-and gives way to any agreed change. The nodes of `cluster up` share one folder, and still run its files.
-
-Two cases stay open. These ways to fix them come from reading, and neither was built:
-
-- `old-folder-after-upgrade`: `choose_first` lets any unknown token win, and earlier releases listed no ended ones. An unknown token should win only with proof: a later bundle, or a new identity that `cluster init` writes. Restoring an earlier release's backup must still work.
-- `local-memory-lowered-while-stopped`: local nodes should remember their bundle too, and `cluster up` should propose an edited file with the checks of `sync`.
+An `add` without a quorum is run by the nodes that answer, and gives way to any agreed change. Nothing checks the `--memory` of a new `cluster init` against a backup that is restored under it.
+A change of keepers needs most of the old ones only. Old and new majorities overlap if one keeper changes, but an edit of the racks can move several.

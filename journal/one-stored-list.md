@@ -89,7 +89,8 @@ Another model found two more wrong commits, each with two stale machines of thre
 | Case | Cause | Now |
 |---|---|---|
 | `stale-majority-commits-deleted-folder` doubled a key | A deletion counted only in a folder that still had a common file | An emptied folder counts unless it is a mount point, and a deleted one is judged by the folder around it |
-| `objection-ends-with-its-machine` lost one | Each round forgot the objections, so a machine that then failed was passed over | An objection stands until that machine's next check. A new leader does not know of it |
+| `objection-ends-with-its-machine` lost one | Each round forgot the objections, so a machine that then failed was passed over | An objection stands until that machine's next check. |
+| `new-leader-forgets-objection` lost one | Found by reading: only the leader's memory had the objections | The job's record has the objectors, written when a round ends with another set of them. A still folder writes nothing |
 
 Two gaps stay as limits. A file that no walk shows looks like an arrival. A fresh machine that never answers looks like a stale one, and waiting for it would let one broken mount stop all jobs.
 

@@ -4,4 +4,4 @@ A machine is passed over in a listing once it takes 20 s more than eight times t
 had three minutes for its next check, and the job waited. `slow-witness-holds-up-busy-job` met this once under load, and not in 24 runs without.
 
 The limit now comes from the other machines' answers. `slow-answer-earns-witness-more-time` forces the timing: it failed three times of three before, and now commits in 40 s.
-Two crawling machines can still lend each other time.
+Two crawling machines still lent each other time (`two-slow-witnesses-lend-time`), so the limit now comes from the time in which most machines have answered. A list needs that many anyway.

@@ -91,8 +91,9 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
       *claim.mutable_accepted() = offer.bundle();
     }
     claim = grant_claim(own->cluster, claim);
-    // A new cluster's folder may have been copied over the one that it was accepted in.
-    if (!replaces(claim.accepted(), own->bundle) || identity_of(claim.accepted()) != identity_of(own->bundle))
+    // Since then, release 0.6.0 may have made changes, or a new cluster's folder been copied over this one.
+    if (claim.accepted().revision() <= own->bundle.revision() ||
+        identity_of(claim.accepted()) != identity_of(own->bundle))
       claim.clear_accepted();
   }
   if (has_files(offer)) check_secrets(*agreed_.cluster());

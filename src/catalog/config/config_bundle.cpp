@@ -61,6 +61,10 @@ bool is_record_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
   // Up to release 0.7.0, `cluster up` changed the file without a record, and no command confirmed a local
   // one.
   if (cluster.local && record.confirmed() == 0 && record.revision() <= cluster.revision) return false;
+  // There, deleting this file ends its token.
+  if (cluster.local && record.secrets().contains(kReadOnlyTokenName) &&
+      !exists(cluster.read_only_token_file()))
+    return false;
   // Another cluster's files may have been copied here without their record.
   return has_token_of(cluster, record) && is_intact(record) &&
          ClusterFile::parse(cluster.path, record.cluster_file()).revision == record.revision();
