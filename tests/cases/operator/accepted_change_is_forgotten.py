@@ -1,5 +1,5 @@
 """All keepers accept a change. Only n0 is told that they have, and then stops, so that the others' disks are
-as after a command that died at that moment. The next change is made without n0, and must keep the first, which
+as after a command that died at that moment. The next change, without n0, must keep the first, which
 n0 may have acted on. In the control, all were told."""
 
 import json
