@@ -8,6 +8,7 @@
 #include "catalog/config/cluster_watch.h"
 #include "delta/hash_keeper.h"
 #include "delta/removals.h"
+#include "exchange/origin/packed_run.h"
 #include "exchange/owner/puller.h"
 #include "exchange/owner/segment_writer.h"
 #include "input/listing/file_history.h"
@@ -90,6 +91,7 @@ struct NodeContext {
   PerJob<HeldRemovals> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
   PerJob<HeldInput> input_files;
+  PerJob<std::map<uint64_t, std::shared_ptr<SliceTable>>> slice_tables;  // by source
 
   std::atomic<uint64_t> sessions = 0;  // that this node has opened, as an owner
   // For heartbeats.

@@ -29,16 +29,24 @@ size_t Chunk::free_bytes() const {
          kTextPaddingBytes;
 }
 
+uint64_t Chunk::memory_for(uint64_t bytes, uint64_t lines) {
+  return bytes + (lines * sizeof(KeyRef)) + kReadBytes + kTextPaddingBytes + kPageBytes;
+}
+
 bool Chunk::fill(ReaderPool& readers, const std::function<size_t()>& goal_bytes) {
+  ReaderPool::Loan input(readers);
+  return fill_up_to(std::bind_front(&ReaderPool::Loan::read, &input), goal_bytes);
+}
+
+bool Chunk::fill_up_to(const ReadLines& read, const std::function<size_t()>& goal_bytes) {
   read_bytes_ -= indexed_bytes_;
   std::memmove(pages_.data(), pages_.data() + indexed_bytes_, read_bytes_);
   indexed_bytes_ = 0;
   totals_ = {};
   keys_ = keys_end();
   index_lines();
-  ReaderPool::Loan input(readers);
   while (read_bytes_ < goal_bytes() && free_bytes() >= kReadBytes) {
-    const size_t got = input.read(pages_.data() + read_bytes_, kReadBytes);
+    const size_t got = read(pages_.data() + read_bytes_, kReadBytes);
     input_ended_ = got == 0;
     if (input_ended_) break;
     read_bytes_ += got;

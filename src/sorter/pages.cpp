@@ -31,12 +31,12 @@ Pages::Pages(size_t bytes) : size_(bytes) {
 
 // The host of a virtual machine may take free huge pages away, and one then takes milliseconds to get back.
 // Small pages were mostly in use a moment ago.
-void Pages::populate(size_t bytes) const {
+void Pages::populate(size_t bytes, size_t from) const {
   constexpr uint64_t kDearMs = 3;
-  bytes = std::min(bytes, size_);
-  for (size_t at = 0; at < bytes; at += kHugePageBytes) {
+  const size_t end = std::min(from + bytes, size_);
+  for (size_t at = from; at < end; at += kHugePageBytes) {
     const uint64_t before_ms = thread_cpu_ms();
-    ::madvise(data_ + at, std::min(kHugePageBytes, bytes - at), MADV_POPULATE_WRITE);
+    ::madvise(data_ + at, std::min(kHugePageBytes, end - at), MADV_POPULATE_WRITE);
     if (thread_cpu_ms() - before_ms >= kDearMs) ::madvise(data_, size_, MADV_NOHUGEPAGE);
   }
 }

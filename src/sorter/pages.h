@@ -19,8 +19,8 @@ class Pages {
 
   char* data() const { return data_; }
   size_t size() const { return size_; }
-  // Makes the first bytes resident at once, which is quicker than page by page.
-  void populate(size_t bytes) const;
+  // Makes bytes resident at once, which is quicker than page by page.
+  void populate(size_t bytes, size_t from = 0) const;
 
  private:
   char* data_;

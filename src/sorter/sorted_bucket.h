@@ -9,7 +9,7 @@ struct SortedBucket {
   size_t number = 0;             // from 0, in key order
   uint64_t first_ordinal = 0;    // how many keys the earlier buckets have
   std::string_view lower_bound;  // above all of those keys, and not above any of its own
-  size_t shared_bytes = 0;       // that its first key shares with the key before, at least
+  size_t shared_bytes = 0;       // that the last of those keys shares with that bound, at least
   SortedKeyCursor keys;
   uint64_t copies = 1;  // by which each count is to be multiplied
 };

@@ -11,6 +11,11 @@ bool SliceTable::defer(size_t range, const std::function<void()>& resume) {
   return range >= reached_;
 }
 
+bool SliceTable::is_closed() const {
+  const std::scoped_lock lock(mutex_);
+  return reached_ > kWholeRun;
+}
+
 std::optional<StoredSlice> SliceTable::find(const Plan& plan, size_t range) const {
   const std::scoped_lock lock(mutex_);
   if (range >= slices_.size() || plan.id != plan_id_) return std::nullopt;
@@ -55,7 +60,7 @@ class RunPacker::BucketPacker {
     Entry entry = keys.entry();
     // The key before may be packed by another thread, so only limits of the first LCP are known.
     size_t most_lcp = common_prefix(entry.key, self.bucket_.lower_bound);
-    entry.lcp = static_cast<uint32_t>(self.bucket_.shared_bytes);
+    entry.lcp = static_cast<uint32_t>(std::min(self.bucket_.shared_bytes, most_lcp));
     size_t slice_lcp = 0;
     self.enter_range(entry.key);
     for (bool more = true; more;) {

@@ -28,6 +28,7 @@ class SliceTable {
   std::optional<StoredSlice> find(const Plan& plan, size_t range) const;
   // The run is in the store, or has been given up.
   void close() { reach(SIZE_MAX); }
+  bool is_closed() const;
 
  private:
   friend class RunPacker;

@@ -23,7 +23,38 @@ std::shared_ptr<const SourceRuns> filtered_runs(auto keys, NodeContext& node, co
   return runs;
 }
 
+bool may_take_blocks(const pb::SliceRequest& request) {
+  return request.step() == pb::SliceRequest::HEADS && !request.has_bounds() && !request.has_removals();
+}
+
 }  // namespace
+
+// Null unless the request opens a slice of a packed run that this process has begun.
+std::shared_ptr<SliceTable> SliceServer::table_for(uint64_t job, const pb::SliceRequest& request) {
+  if (request.turn() != 0 || request.has_segments() || !node_.slice_tables.has(job)) return nullptr;
+  const auto tables = node_.slice_tables.of(job);
+  const std::lock_guard lock(tables->mutex);
+  const auto found = tables->value.find(request.source());
+  return found == tables->value.end() ? nullptr : found->second;
+}
+
+bool SliceServer::defer(const pb::SliceCall& call, uint64_t job, const std::function<void()>& resume) {
+  return std::ranges::any_of(call.slices(), [&](const pb::SliceRequest& request) {
+    const std::shared_ptr<SliceTable> table = table_for(job, request);
+    if (!table || table->is_closed()) return false;
+    if (may_take_blocks(request)) {
+      try {
+        // The sort waits for the plan, so that is fetched first.
+        const auto loaded = node_.plan(job, request.plan_epoch());
+        if (table->defer(request.range(), resume)) return true;
+        if (table->find(loaded->plan, request.range())) return false;
+      } catch (const Error&) {
+        return false;  // the answer says why
+      }
+    }
+    return table->defer(SliceTable::kWholeRun, resume);
+  });
+}
 
 std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& source) {
   node_.store.info(source);  // throws if it has been set aside since it was opened
@@ -64,6 +95,11 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
   }
   const pb::FileName file = file_name(session.job, pb::KIND_SOURCE, request.source());
   node_.store.check_on_failure(file, [&] {
+    const auto table = may_take_blocks(request) ? table_for(session.job, request) : nullptr;
+    if (auto stored = table ? table->find(loaded->plan, request.range()) : std::nullopt) {
+      node_.store.info(file);  // throws if it has been set aside
+      return slice.open(std::move(*stored));
+    }
     session.runs = runs_of(file);
     if (removals)
       session.runs = filtered_runs(SliceCursor(*session.runs, bounds), node_, removals.get(), bounds, reply);

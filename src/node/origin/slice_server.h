@@ -15,6 +15,9 @@ class SliceServer {
  public:
   explicit SliceServer(NodeContext& node) : node_(node) {}
 
+  // If a slice of the call is still being sorted, this returns true, and `resume` is called when it may be
+  // ready.
+  bool defer(const pb::SliceCall& call, uint64_t job, const std::function<void()>& resume);
   pb::SliceReplies answer(const pb::SliceCall& call, Charge charge, Peer owner);
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);
   // The leader has written these owners off, so nothing pays for more of their sorting.
@@ -44,6 +47,7 @@ class SliceServer {
   std::shared_ptr<Session> find(const Name& name, const pb::SliceRequest& request, uint64_t job);
   pb::SliceReply take_turn(Session& session, const pb::SliceRequest& request, bool local);
   pb::SliceReply open(Session& session, const pb::SliceRequest& request, bool local);
+  std::shared_ptr<SliceTable> table_for(uint64_t job, const pb::SliceRequest& request);
   std::shared_ptr<const SourceRuns> runs_of(const pb::FileName& source);
 
   NodeContext& node_;

@@ -12,6 +12,7 @@
 #include "job/planning/splits.h"
 #include "node/listing/input_files.h"
 #include "node/listing/object_shares.h"
+#include "node/origin/packing_sort.h"
 #include "node/origin/removal_lists.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
@@ -20,15 +21,14 @@ namespace prefixsort {
 namespace {
 
 void note_extent(const std::vector<Path>& runs, pb::SourceMetadata& metadata) {
-  constexpr size_t kNotedBytes = 200;
   std::set<std::string> edges;
   for (const Path& path : runs) {
     const KeyFile run(File::open(path));
     if (run.blocks() == 0) continue;
-    edges.insert(run.first_key(0).substr(0, kNotedBytes));
+    edges.insert(run.first_key(0).substr(0, kNotedKeyBytes));
     std::string last;
     for (KeyFileCursor keys(run, run.first_key(run.blocks() - 1)); keys.next();)
-      last = keys.entry().key.substr(0, kNotedBytes);
+      last = keys.entry().key.substr(0, kNotedKeyBytes);
     edges.insert(last);
   }
   if (edges.empty()) return;
@@ -141,6 +141,27 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     };
   }
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
+  const pb::FileName name = file_name(job, pb::KIND_SOURCE, command.source());
+  const auto describe = [&](const Totals& totals) {
+    digester.keep(job);
+    if (files != nullptr && !command.secret().empty())
+      note_object_shares(*files, command, digests_of_source(node, job, command.source()), task, metadata);
+    *metadata.mutable_splits() = command.splits();
+    *summary.mutable_totals() = to_message(totals);
+  };
+  const auto keep_hashes = [&](const Totals& totals) {
+    if (command.keep_for() == 0) return;
+    node.kept_hashes.hold(
+        job, {command.keep_for(), metadata.has_sifted() ? command.sift_by_job() : command.extends_job(),
+              totals, command.extends_job() != 0, node.store.open_runs(name)});
+  };
+  if (!sieve && should_pack(command, expected_bytes)) {
+    return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
+      vouch(totals);
+      describe(totals);
+      return metadata;
+    }));
+  }
   Store::WriteBacks write_backs;
   const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
   KeySampler sampler(node.limits.sample_bytes);
@@ -164,21 +185,12 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     }
   }
   if (kept != nullptr) runs.paths.push_back(dropped.path());
-  runs.totals += known;
-  digester.keep(job);
-  if (files != nullptr && !command.secret().empty())
-    note_object_shares(*files, command, digests_of_source(node, job, command.source()), task, metadata);
-  *metadata.mutable_splits() = command.splits();
-  *summary.mutable_totals() = to_message(runs.totals);
+  describe(runs.totals += known);
   metadata.set_prefix_credit(runs.prefix_credit);
   metadata.set_front_coded_bytes(runs.front_coded_bytes);
   if (!metadata.has_sifted()) note_extent(runs.paths, metadata);
-  const pb::FileName name = file_name(job, pb::KIND_SOURCE, command.source());
   node.store.add_source(name, metadata, runs.paths, std::move(write_backs), sampler.finish());
-  if (command.keep_for() == 0) return;
-  node.kept_hashes.hold(
-      job, {command.keep_for(), metadata.has_sifted() ? command.sift_by_job() : command.extends_job(),
-            runs.totals, command.extends_job() != 0, node.store.open_runs(name)});
+  keep_hashes(runs.totals);
 }
 
 InputPieces stoppable(InputPieces pieces, const Task& task) {

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "input/line_reader.h"
+#include "node/context.h"
+
+namespace prefixsort {
+
+constexpr size_t kNotedKeyBytes = 200;  // of a source's first and last key
+
+// Whether a sort is worth two passes: if its keys will all be sent, and are not few.
+bool should_pack(const pb::SortSplits& command, uint64_t expected_bytes);
+
+// Reads the input into buckets, lists the source as open, and then writes its one packed run by the job's
+// plan, while owners pull from it. `describe` is called once all input is read, and gives the source's
+// metadata. The caller holds the sort's memory.
+Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
+                     uint64_t expected_bytes,
+                     const std::function<pb::SourceMetadata(const Totals&)>& describe);
+
+}  // namespace prefixsort

@@ -1,0 +1,199 @@
+#include "sorter/dealer.h"
+
+#include "base/cpu.h"
+#include "sorter/crew.h"
+#include "sorter/splitter_tree.h"
+#include "strings/lcp.h"
+
+namespace prefixsort {
+namespace {
+
+// One thread's part of every bucket. Threads share nothing but the pool and the spill file.
+class Dealer {
+ public:
+  Dealer(const SplitterTree& tree, const std::vector<Bucket>& buckets, const Dealing& dealing)
+      : tree_(tree), buckets_(buckets), dealing_(dealing), ends_(buckets.size()), lanes_(buckets.size()) {
+    for (size_t at = 0; at < buckets.size(); ++at) ends_[at].proven_bytes = buckets[at].shared_bytes + 1;
+  }
+
+  void add(const Chunk& chunk) {
+    run_fastest<add_lines>(*this, chunk.lines().data(), chunk.keys());
+    // The fullest lane makes the longest write, and later the longest read.
+    while (pages_ * PagePool::kPageBytes > dealing_.pages_bytes / dealing_.threads) {
+      const auto fullest =
+          std::ranges::max_element(lanes_, {}, [](const Lane& lane) { return lane.pages.size(); });
+      dealing_.spill_file->add(take_held(fullest - lanes_.begin()), dealing_.pool, fullest->spilled);
+    }
+  }
+
+  void move_into(Bucket& bucket, size_t number) {
+    Lane& lane = lanes_[number];
+    if (!lane.pages.empty()) bucket.lines.held.push_back(take_held(number));
+    if (lane.spilled.file) bucket.lines.spilled.push_back(std::move(lane.spilled));
+    bucket.keys += ends_[number].keys;
+    bucket.bytes += lane.earlier_bytes;
+    bucket.prefix_credit += ends_[number].prefix_credit;
+  }
+
+ private:
+  // What each line needs of its lane, in half a cache line.
+  struct End {
+    char* at = nullptr;
+    uint32_t room_bytes = 0;  // in the last page
+    uint32_t proven_bytes = 0;
+    uint64_t keys = 0;
+    uint64_t prefix_credit = 0;
+  };
+  struct Lane {
+    std::vector<char*> pages;
+    uint64_t earlier_bytes = 0;  // that are not in those
+    SpilledLines spilled;
+  };
+
+  [[gnu::always_inline]] static void add_lines(Dealer& self, const char* text, std::span<const KeyRef> keys) {
+    std::array<uint32_t, SplitterTree::kBatchKeys> numbers;
+    End* const ends = self.ends_.data();
+    for (size_t first = 0; first < keys.size(); first += numbers.size()) {
+      const auto batch = keys.subspan(first, std::min(numbers.size(), keys.size() - first));
+      self.tree_.classify(text, batch, numbers.data());
+      for (size_t i = 0; i < batch.size(); ++i) {
+        const Padded line({text + batch[i].offset, batch[i].length + 1});
+        End& end = ends[numbers[i]];
+        ++end.keys;
+        end.prefix_credit += std::min(batch[i].length, end.proven_bytes);
+        if (end.room_bytes < std::max(line.size(), kPaddingBytes)) [[unlikely]] {
+          self.add_across_pages(line, numbers[i]);
+          continue;
+        }
+        char* const out = std::exchange(end.at, end.at + line.size());
+        end.room_bytes -= line.size();
+        for (size_t ahead = 128; ahead < 256; ahead += 64)
+          __builtin_prefetch(out + line.size() + ahead, 1, 2);
+        copy_text(line, out);
+      }
+    }
+  }
+
+  [[gnu::noinline]] void add_across_pages(std::string_view line, size_t number) {
+    if (buckets_[number].has_one_key) {
+      lanes_[number].earlier_bytes += line.size();
+      return;
+    }
+    for (End& end = ends_[number]; !line.empty();) {
+      if (end.room_bytes == 0) {
+        end.at = lanes_[number].pages.emplace_back(dealing_.pool.take());
+        end.room_bytes = PagePool::kPageBytes;
+        ++pages_;
+      }
+      const size_t copied = line.copy(end.at, end.room_bytes);
+      line.remove_prefix(copied);
+      end.at += copied;
+      end.room_bytes -= copied;
+    }
+  }
+
+  HeldLines take_held(size_t number) {
+    Lane& lane = lanes_[number];
+    const uint64_t bytes =
+        (lane.pages.size() * PagePool::kPageBytes) - std::exchange(ends_[number].room_bytes, 0);
+    lane.earlier_bytes += bytes;
+    pages_ -= lane.pages.size();
+    return {std::exchange(lane.pages, {}), bytes};
+  }
+
+  const SplitterTree& tree_;
+  const std::vector<Bucket>& buckets_;
+  const Dealing& dealing_;
+  std::vector<End> ends_;
+  std::vector<Lane> lanes_;
+  uint64_t pages_ = 0;
+};
+
+// The first lines stand for the rest if the input is shuffled. If it is in order, only the sample does.
+std::vector<std::string> splitters_for(Chunk& first, Bucket& parent, const Dealing& dealing) {
+  constexpr size_t kLeastKeysPerBucket = 4;
+  const size_t sampled = std::min(dealing.buckets, parent.sample.size() / kLeastKeysPerBucket);
+  std::vector<std::string> splitters;
+  choose_splitters(parent.sample.sorted(), parent.sample.bytes(), sampled, dealing.splitters_bytes,
+                   splitters);
+  parent.sample = LineSample();
+  choose_splitters(first.sort(), first.bytes(),
+                   std::min(dealing.buckets - sampled, first.keys().size() / kLeastKeysPerBucket),
+                   dealing.splitters_bytes, splitters);
+  std::erase(splitters, parent.lower_bound);
+  std::ranges::sort(splitters);
+  splitters.erase(std::ranges::unique(splitters).begin(), splitters.end());
+  return splitters;
+}
+
+std::vector<Bucket> empty_buckets(const Bucket& parent, const std::vector<std::string>& splitters) {
+  std::vector<Bucket> buckets(splitters.size() + 1);
+  for (size_t at = 0; at < splitters.size(); ++at) {
+    const std::string& lower = at == 0 ? parent.lower_bound : splitters[at - 1];
+    buckets[at].shared_bytes = common_prefix(lower, splitters[at]);
+    buckets[at].has_one_key = holds_one_key(lower, splitters[at]);
+  }
+  buckets.back().shared_bytes = parent.shared_bytes;
+  return buckets;
+}
+
+}  // namespace
+
+void LineSample::add(std::string_view key) {
+  keys_.emplace_back(text_.size(), key.size());
+  copy_text(key, text_.extend(key.size()));
+}
+
+void LineSample::draw_from(std::string_view lines) {
+  while (next_ < lines.size()) {
+    const size_t start = lines.substr(0, next_).rfind('\n') + 1;
+    add(lines.substr(start, lines.find('\n', next_) - start));
+    // Steps vary, or input with a period could hide from them.
+    next_ += 1 + (step_bytes_ / 2) + (checksum({}, ++drawn_) % step_bytes_);
+    if (bytes() + (size() * sizeof(KeyRef)) <= most_bytes_ || size() <= 2) continue;
+    LineSample half;
+    for (size_t at = drawn_ % 2; at < size(); at += 2)
+      half.add(text_.view().substr(keys_[at].offset, keys_[at].length));
+    text_ = std::move(half.text_);
+    keys_ = std::move(half.keys_);
+    step_bytes_ *= 2;
+  }
+  next_ -= lines.size();
+}
+
+std::vector<Bucket> deal(std::unique_ptr<Chunk> first, const ReadLines& read, Bucket& parent,
+                         const Dealing& dealing, LineSample& sample, Totals* totals) {
+  SplitterTree tree(splitters_for(*first, parent, dealing));
+  std::vector<Bucket> buckets = empty_buckets(parent, tree.splitters());
+  std::mutex mutex;
+  Crew crew;
+  crew.run(dealing.threads, [&] {
+    Dealer dealer(tree, buckets, dealing);
+    std::unique_lock lock(mutex);
+    std::unique_ptr<Chunk> chunk =
+        first ? std::move(first) : std::make_unique<Chunk>(Chunk::kMinBytes, totals != nullptr);
+    for (bool more = true; more; lock.lock()) {
+      sample.draw_from(chunk->lines());
+      if (totals != nullptr) *totals += chunk->totals();
+      lock.unlock();
+      dealer.add(*chunk);
+      dealing.progress(chunk->bytes());
+      more = !crew.has_failed() && chunk->fill(read, 1);
+    }
+    for (size_t at = 0; at < buckets.size(); ++at) dealer.move_into(buckets[at], at);
+  });
+  dealing.spill_file->finish();
+
+  std::vector<std::string> splitters = std::move(tree).take_splitters();
+  for (size_t at = 0; at < buckets.size(); ++at) {
+    Bucket& bucket = buckets[at];
+    bucket.lower_bound = std::move(at == 0 ? parent.lower_bound : splitters[at - 1]);
+    // All keys but the first share that much with the key before them. See `prefix_credit_of`.
+    const uint64_t unproven = bucket.shared_bytes >= 2 ? bucket.shared_bytes + 1 : UINT64_MAX;
+    bucket.prefix_credit -= std::min(bucket.prefix_credit, unproven);
+  }
+  std::erase_if(buckets, [](const Bucket& bucket) { return bucket.keys == 0; });
+  return buckets;
+}
+
+}  // namespace prefixsort

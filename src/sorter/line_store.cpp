@@ -1,0 +1,131 @@
+#include "sorter/line_store.h"
+
+#include <fcntl.h>
+
+#include <utility>
+
+#include "base/checksum.h"
+#include "format/fixed_record.h"
+
+namespace prefixsort {
+namespace {
+
+std::string_view page_of(const HeldLines& lines, size_t number) {
+  return {lines.pages[number], std::min(PagePool::kPageBytes, lines.bytes - (number * PagePool::kPageBytes))};
+}
+
+}  // namespace
+
+char* PagePool::take() {
+  std::unique_lock lock(mutex_);
+  if (!free_.empty()) {
+    char* const page = free_.back();
+    free_.pop_back();
+    return page;
+  }
+  const uint64_t offset = std::exchange(touched_bytes_, touched_bytes_ + kPageBytes);
+  invariant(touched_bytes_ <= memory_.size(), "lines are spilled before their pages run out");
+  lock.unlock();
+  // One ahead, or all threads would fault on the same huge page, and each clear one.
+  if (offset % kHugePageBytes == kHugePageBytes / 4)
+    memory_.populate(kHugePageBytes, offset + (kHugePageBytes * 3 / 4));
+  return memory_.data() + offset;
+}
+
+void PagePool::give_back(char* page) {
+  const std::scoped_lock lock(mutex_);
+  free_.push_back(page);
+}
+
+uint64_t PagePool::used_bytes() {
+  const std::scoped_lock lock(mutex_);
+  return touched_bytes_ - (free_.size() * kPageBytes);
+}
+
+void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
+  constexpr size_t kPagesPerText = 8;
+  const size_t most_pages = std::max<size_t>(options_.piece_bytes / PagePool::kPageBytes, 1);
+  std::string text;
+  std::string piece;
+  piece.reserve(std::min(lines.bytes, most_pages * PagePool::kPageBytes) + (2 * PagePool::kPageBytes));
+  // The last piece is written first, so that the one before can name it.
+  for (size_t end = lines.pages.size(), begin = 0; end > 0; end = begin) {
+    begin = end - (end / (1 + ((end - 1) / most_pages)));
+    piece = bytes_of(spilled.first);
+    for (size_t page = begin; page < end; text.clear()) {
+      for (size_t left = kPagesPerText; left > 0 && page < end; --left, ++page) {
+        text += page_of(lines, page);
+        pool.give_back(lines.pages[page]);
+      }
+      pack_sized(text, options_.codec, piece);
+    }
+    const uint64_t sum = checksum(piece);
+    const std::scoped_lock lock(mutex_);
+    if (!medium_)
+      medium_ = medium_of(File::temporary(options_.folder).bypassing_cache(options_.bypass_cache));
+    medium_->append(piece);
+    spilled = {shared_from_this(), {std::exchange(size_, size_ + piece.size()), piece.size(), sum}};
+  }
+}
+
+void SpillFile::finish() {
+  if (!medium_) return;
+  medium_->finish();
+  // What follows a piece is another bucket's.
+  ::posix_fadvise(medium_->file()->descriptor(), 0, 0, POSIX_FADV_RANDOM);
+}
+
+void SpillFile::read(SpilledLines::Link link, std::string& piece) const {
+  piece.resize(link.bytes);
+  medium_->read_at(link.offset, piece.data(), piece.size());
+  if (checksum(piece) != link.checksum)
+    fail(Fault::kDisk, "a scratch file in {} does not hold what was written to it", options_.folder.string());
+}
+
+// A hole may make the kernel write the piece first, and a small file is best never written at all.
+void SpillFile::discard(SpilledLines::Link link) const {
+  constexpr uint64_t kSmallPieces = 64;
+  if (size_ < kSmallPieces * options_.piece_bytes) return;
+  ::fallocate(medium_->file()->descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(link.offset), static_cast<off_t>(link.bytes));
+}
+
+bool StoredLineReader::advance() {
+  for (; !lines_.held.empty(); lines_.held.pop_back(), next_page_ = 0) {
+    const HeldLines& held = lines_.held.back();
+    if (pool_ != nullptr && next_page_ > 0) pool_->give_back(held.pages[next_page_ - 1]);
+    if (next_page_ == held.pages.size()) continue;
+    text_ = page_of(held, next_page_++);
+    return true;
+  }
+  while (packed_.empty()) {
+    if (lines_.spilled.empty()) return false;
+    SpilledLines& spilled = lines_.spilled.back();
+    spilled.file->read(spilled.first, piece_);
+    if (pool_ != nullptr) spilled.file->discard(spilled.first);
+    ByteReader fields(piece_);
+    spilled.first = take_record<SpilledLines::Link>(fields);
+    packed_ = fields.rest();
+    if (spilled.first.bytes == 0) lines_.spilled.pop_back();
+  }
+  ByteReader fields(packed_);
+  unpack(fields.sized(), SIZE_MAX, unpacked_);
+  packed_ = fields.rest();
+  text_ = unpacked_;
+  return true;
+}
+
+size_t StoredLineReader::read(char* out, size_t capacity) {
+  const std::scoped_lock lock(mutex_);
+  size_t size = cut_line_.copy(out, capacity);
+  while (size < capacity && (!text_.empty() || advance())) {
+    const size_t copied = text_.copy(out + size, capacity - size);
+    text_.remove_prefix(copied);
+    size += copied;
+  }
+  const size_t whole_bytes = std::string_view(out, size).rfind('\n') + 1;
+  cut_line_.assign(out + whole_bytes, size - whole_bytes);
+  return whole_bytes;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,230 @@
+#include "sorter/sample_sorter.h"
+
+#include "sorter/crew.h"
+#include "sorter/sort_chunks.h"
+#include "strings/lcp.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kLeastThreadBytes = 48 << 20;
+constexpr uint64_t kPackingBytes = 5 * kMaxKeyBytes;  // for the copies of a long key on its way into a block
+constexpr uint64_t kSampleKeys = 16 << 10;
+constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
+
+// Beside its pages, a thread has a chunk, and may hold a piece of a spill file and the blocks of one chunk.
+uint64_t pages_bytes_for(uint64_t memory_bytes, size_t threads, uint64_t chunk_bytes, uint64_t piece_bytes) {
+  const uint64_t thread_bytes =
+      (threads > 1 ? 2 : 1) * (kReaderMemoryBytes + chunk_bytes) + piece_bytes + kPackingBytes;
+  return std::max(memory_bytes - (memory_bytes / 32), threads * (thread_bytes + (4 << 20))) -
+         (threads * thread_bytes);
+}
+
+ReadLines lines_of(StoredLineReader& reader) { return std::bind_front(&StoredLineReader::read, &reader); }
+
+// With the pool, it takes all of the bucket's lines. Without, it copies those of one read.
+void load(Chunk& chunk, const Bucket& bucket, StoredLines lines, PagePool* pool) {
+  StoredLineReader reader(std::move(lines), pool);
+  const auto read_key = [&](char* out, size_t) {
+    out[bucket.lower_bound.copy(out, kMaxKeyBytes)] = '\n';
+    return bucket.lower_bound.size() + 1;
+  };
+  chunk.clear();
+  bucket.has_one_key ? chunk.fill(read_key, 1) : chunk.fill(lines_of(reader), pool != nullptr ? SIZE_MAX : 1);
+}
+
+std::string outermost_key(const Bucket& bucket, size_t most_bytes, auto is_beyond) {
+  if (bucket.has_one_key) return bucket.lower_bound.substr(0, most_bytes);
+  std::optional<std::string> found;
+  StoredLineReader reader(bucket.lines, nullptr);
+  for (Chunk chunk(Chunk::kMinBytes); chunk.fill(lines_of(reader), 1);) {
+    for (const KeyRef& place : chunk.keys()) {
+      const std::string_view key =
+          chunk.lines().substr(place.offset, std::min<size_t>(place.length, most_bytes));
+      if (!found || is_beyond(key, *found)) found = key;
+    }
+  }
+  return found.value_or("");
+}
+
+}  // namespace
+
+SampleSorter::SampleSorter(LineReader& input, Options options)
+    : options_(std::move(options)),
+      threads_(std::clamp<uint64_t>(options_.memory_bytes / kLeastThreadBytes, 1, options_.threads)),
+      chunk_bytes_(std::clamp<uint64_t>(options_.memory_bytes / threads_ / 32, Chunk::kMinBytes, 32 << 20)),
+      piece_bytes_(std::min<uint64_t>(options_.memory_bytes / threads_ / 32, 4 << 20)),
+      pages_bytes_(pages_bytes_for(options_.memory_bytes, threads_, chunk_bytes_, piece_bytes_)),
+      pool_(2 *
+            (pages_bytes_ + (threads_ * (Chunk::kMinBytes + (4 * kMostBuckets * PagePool::kPageBytes))))) {
+  std::deque<LineReader> siblings;
+  std::vector<LineReader*> all_readers = {&input};
+  while (all_readers.size() < threads_)
+    all_readers.push_back(&siblings.emplace_back(LineReader::SiblingOf{input}));
+  ReaderPool readers(all_readers);
+  const ReadLines read = [&](char* out, size_t capacity) {
+    return ReaderPool::Loan(readers).read(out, capacity);
+  };
+  auto first = std::make_unique<Chunk>(Chunk::kMinBytes, true);
+  first->fill(read, SIZE_MAX);
+
+  const auto bytes = static_cast<uint64_t>(static_cast<double>(options_.expected_bytes) * input.expansion());
+  if (bytes > options_.cheap_bytes) spill_codec_ = Codec::kLight;
+  sample_ = LineSample(std::max<uint64_t>(bytes / kSampleKeys, 1 << 10),
+                       std::min<uint64_t>(options_.memory_bytes / 128, 16 << 20));
+  Bucket all;
+  std::ranges::move(deal(std::move(first), read, all, dealing_for(bytes, pages_bytes_), sample_, &totals_),
+                    std::back_inserter(buckets_));
+  siblings.clear();
+  share_out(sample_, 0, buckets_.size());
+  // Input that is in order lands in few buckets, whose bounds prove no prefixes.
+  for (size_t at = buckets_.size(); at-- > 0;) {
+    if (!fits_chunk(buckets_[at]) && buckets_[at].bytes > totals_.bytes / 8) deal_again(at);
+  }
+}
+
+bool SampleSorter::fits_chunk(const Bucket& bucket) const {
+  return bucket.has_one_key || Chunk::memory_for(bucket.bytes, bucket.keys) <= chunk_bytes_;
+}
+
+// Lines that fit memory get buckets that fit the cache. Those that must spill get few, since a piece is about
+// twice a bucket's share of memory. But each must fit memory if it can, or its lines would spill again.
+Dealing SampleSorter::dealing_for(uint64_t bytes, uint64_t memory_bytes) {
+  const uint64_t thread_bytes = memory_bytes / threads_;
+  uint64_t buckets = bytes / options_.bucket_bytes;
+  if (bytes > 2 * memory_bytes) {
+    const uint64_t to_fit_chunks = 2 * bytes / chunk_bytes_;
+    const uint64_t for_long_pieces = std::max<uint64_t>(thread_bytes >> 20, 128);
+    buckets = std::max(std::min(to_fit_chunks <= for_long_pieces ? buckets : 0, for_long_pieces),
+                       4 * bytes / memory_bytes);
+  }
+  const uint64_t most_buckets =
+      std::clamp<uint64_t>(thread_bytes / PagePool::kPageBytes / 4, 2, kMostBuckets);
+  return {pool_,
+          std::make_shared<SpillFile>(
+              SpillFile::Options{options_.scratch, spill_codec_, options_.bypass_cache, piece_bytes_}),
+          memory_bytes,
+          threads_,
+          std::min<uint64_t>(std::max<uint64_t>(buckets, 64), most_buckets),
+          options_.memory_bytes / 128,
+          options_.progress};
+}
+
+// Gives those of the buckets that will be dealt again their keys of the sample.
+void SampleSorter::share_out(LineSample& sample, size_t begin, size_t end) {
+  for (SortedKeyCursor keys = sample.sorted(); keys.next();) {
+    while (begin + 1 < end && buckets_[begin + 1].lower_bound <= keys.entry().key) ++begin;
+    if (fits_chunk(buckets_[begin])) continue;
+    for (uint64_t left = keys.entry().count; left > 0; --left) buckets_[begin].sample.add(keys.entry().key);
+  }
+}
+
+void SampleSorter::deal_again(size_t index) {
+  Bucket parent = std::move(buckets_[index]);
+  buckets_.erase(buckets_.begin() + static_cast<ptrdiff_t>(index));
+  Dealing dealing = dealing_for(parent.bytes + (parent.keys * sizeof(KeyRef)), pages_bytes_);
+  // Its own pages are free as soon as they are read. The buckets that are needed last make room for the rest.
+  uint64_t own_bytes = 0;
+  for (const HeldLines& held : parent.lines.held) own_bytes += held.pages.size() * PagePool::kPageBytes;
+  const auto free_bytes = [&] {
+    return pages_bytes_ - std::min(pages_bytes_, pool_.used_bytes() - own_bytes);
+  };
+  const uint64_t wanted_bytes =
+      (parent.bytes * 5 / 4) + (threads_ * ((dealing.buckets * PagePool::kPageBytes) + Chunk::kMinBytes));
+  for (auto other = buckets_.rbegin(); other != buckets_.rend() && free_bytes() < wanted_bytes; ++other) {
+    SpilledLines spilled;
+    for (HeldLines& held : std::exchange(other->lines.held, {}))
+      dealing.spill_file->add(std::move(held), pool_, spilled);
+    if (spilled.file) other->lines.spilled.push_back(spilled);
+  }
+  dealing.pages_bytes = free_bytes();
+  dealing.progress = [&](uint64_t) { options_.progress(0); };
+
+  StoredLineReader reader(std::move(parent.lines), &pool_);
+  auto first = std::make_unique<Chunk>(Chunk::kMinBytes);
+  first->fill(lines_of(reader), std::max<uint64_t>(dealing.buckets << 12, 3 * parent.bytes / parent.keys));
+  LineSample sample(1 + (parent.bytes / (8 * dealing.buckets)), dealing.splitters_bytes);
+  std::vector<Bucket> children = deal(std::move(first), lines_of(reader), parent, dealing, sample);
+  buckets_.insert(buckets_.begin() + static_cast<ptrdiff_t>(index), std::move_iterator(children.begin()),
+                  std::move_iterator(children.end()));
+  share_out(sample, index, index + children.size());
+}
+
+uint64_t SampleSorter::prefix_credit() const {
+  uint64_t credit = 0;
+  for (const Bucket& bucket : buckets_) credit += bucket.prefix_credit;
+  return credit;
+}
+
+std::pair<std::string, std::string> SampleSorter::first_and_last_key(size_t most_bytes) const {
+  if (buckets_.empty()) return {};
+  return {outermost_key(buckets_.front(), most_bytes, std::less()),
+          outermost_key(buckets_.back(), most_bytes, std::greater())};
+}
+
+// Neighbours in a sample share less than true ones do, so the estimate is high.
+uint64_t SampleSorter::sample(const TakeSampleKey& take) {
+  uint64_t all_bytes = 0;
+  for (SortedKeyCursor keys = sample_.sorted(); keys.next();) {
+    const Entry& entry = keys.entry();
+    const uint64_t bytes =
+        1 + (totals_.bytes / sample_.size() * (entry.key.size() - entry.lcp + 1) / (entry.key.size() + 1));
+    take(entry.key, bytes);
+    all_bytes += bytes;
+  }
+  return all_bytes;
+}
+
+void SampleSorter::preview(uint64_t bytes, const std::function<void(const Entry&)>& take) const {
+  constexpr size_t kMostPlaces = 128;
+  const size_t places = std::min(buckets_.size(), kMostPlaces);
+  Chunk chunk(Chunk::kMinBytes);
+  std::string last_key;
+  for (size_t place = 0; place < places; ++place) {
+    const Bucket& bucket = buckets_[((2 * place) + 1) * buckets_.size() / (2 * places)];
+    load(chunk, bucket, bucket.lines, nullptr);
+    SortedKeyCursor keys = chunk.sort();
+    for (uint64_t taken_bytes = 0; taken_bytes <= bytes / places && keys.next();) {
+      Entry entry = keys.entry();
+      if (taken_bytes == 0) entry.lcp = static_cast<uint32_t>(common_prefix(last_key, entry.key));
+      if (bucket.has_one_key) entry.count = bucket.keys;
+      take(entry);
+      taken_bytes += entry.key.size() - entry.lcp + 2;
+    }
+    last_key = keys.entry().key;
+  }
+}
+
+void SampleSorter::sort(const std::function<void(SortedBucket&)>& take,
+                        const std::function<void()>& on_failure) {
+  sample_ = LineSample();
+  std::mutex mutex;
+  size_t number = 0;
+  uint64_t ordinal = 0;
+  std::string last_bound;
+  while (!buckets_.empty()) {
+    while (!fits_chunk(buckets_.front())) deal_again(0);
+    Crew crew(on_failure);
+    crew.run(threads_, [&] {
+      Chunk chunk(chunk_bytes_);
+      std::unique_lock lock(mutex);
+      for (; !crew.has_failed() && !buckets_.empty() && fits_chunk(buckets_.front()); lock.lock()) {
+        Bucket bucket = std::move(buckets_.front());
+        buckets_.pop_front();
+        SortedBucket sorted{number++,           std::exchange(ordinal, ordinal + bucket.keys),
+                            bucket.lower_bound, common_prefix(last_bound, bucket.lower_bound),
+                            {nullptr, {}},      bucket.has_one_key ? bucket.keys : 1};
+        last_bound = bucket.lower_bound;
+        lock.unlock();
+        load(chunk, bucket, std::move(bucket.lines), &pool_);
+        invariant(chunk.keys().size() * sorted.copies == bucket.keys,
+                  "a bucket has the lines that were dealt to it");
+        sorted.keys = chunk.sort();
+        take(sorted);
+        options_.progress(0);
+      }
+    });
+  }
+}
+
+}  // namespace prefixsort

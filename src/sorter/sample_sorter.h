@@ -1,0 +1,63 @@
+// Sorts an input of any size in two passes, with no merge. The first *deals* lines into buckets that lie
+// between splitters. The second sorts one bucket after another, in the cache. A bucket that has come out too
+// large is dealt again. See journal/runs-in-wire-form.md.
+
+#pragma once
+
+#include <deque>
+
+#include "sorter/dealer.h"
+#include "sorter/sample_spacer.h"
+#include "sorter/sorted_bucket.h"
+
+namespace prefixsort {
+
+class SampleSorter {
+ public:
+  struct Options {
+    uint64_t memory_bytes = 0;  // for all threads, and for packing what they sort; 16 MiB at least
+    unsigned threads = 1;
+    uint64_t expected_bytes = 0;  // a hint of the input's size, compressed files as stored
+    Path scratch;
+    bool bypass_cache = false;  // see base/direct_io.h
+    uint64_t cheap_bytes = 0;   // the largest input whose lines may be spilled unpacked
+    // Called often, on any thread, with the bytes of input just read. It may throw to stop.
+    std::function<void(uint64_t)> progress = [](uint64_t) {};
+    uint64_t bucket_bytes = 512 << 10;
+  };
+
+  // Reads and deals all input.
+  SampleSorter(LineReader& input, Options options);
+
+  // What is known before any bucket is sorted.
+  const Totals& totals() const { return totals_; }
+  uint64_t prefix_credit() const;  // as far as the splitters prove it
+  std::pair<std::string, std::string> first_and_last_key(size_t most_bytes) const;
+  // Gives keys with weights that add up to an estimate of the front-coded bytes, and returns that.
+  uint64_t sample(const TakeSampleKey& take);
+  // Gives stretches of neighbouring keys from all over, in order, with about so many front-coded bytes.
+  void preview(uint64_t bytes, const std::function<void(const Entry&)>& take) const;
+
+  // Calls `take` for each bucket, on several threads, starting them in order. If one throws, `on_failure` is
+  // called once.
+  void sort(const std::function<void(SortedBucket&)>& take, const std::function<void()>& on_failure = [] {});
+
+ private:
+  bool fits_chunk(const Bucket& bucket) const;
+  Dealing dealing_for(uint64_t bytes, uint64_t memory_bytes);
+  void share_out(LineSample& sample, size_t begin, size_t end);
+  void deal_again(size_t index);
+
+  const Options options_;
+  const size_t threads_;
+  const uint64_t chunk_bytes_;
+  const uint64_t piece_bytes_;
+  const uint64_t pages_bytes_;
+  PagePool pool_;
+  Codec spill_codec_ = Codec::kNone;
+  Totals totals_;
+  LineSample sample_;
+  std::deque<Bucket> buckets_;  // that are not empty, in key order
+};
+
+}  // namespace prefixsort
