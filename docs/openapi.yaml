@@ -119,6 +119,7 @@ paths:
       parameters: &job_options
         - {name: remove, in: query, schema: {$ref: "#/components/schemas/Remove"}}
         - {name: remove_prefix, in: query, schema: {$ref: "#/components/schemas/RemovePrefix"}}
+        - &discard {name: discard_appended, in: query, description: Allows the loss of appended lines, schema: {type: boolean}}
         - {name: from_scratch, in: query, schema: {$ref: "#/components/schemas/FromScratch"}}
         - {name: part_size, in: query, schema: {$ref: "#/components/schemas/PartSize"}}
         - {name: mirror, in: query, schema: {$ref: "#/components/schemas/Mirror"}}
@@ -163,6 +164,23 @@ paths:
       parameters: *job_options
       requestBody: *job_keys
       responses: *job_accepted
+  /v1/tables/{table}/append:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      summary: Add the lines in the body, all or none. Makes the table if there is none. See appends.md.
+      parameters:
+        - {name: request_id, in: query, description: A repeat within ten minutes adds nothing, schema: {type: string}}
+      requestBody: *job_keys
+      responses:
+        "200":
+          description: The lines are on two machines, and every new read sees them
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [added, version]
+                properties: {added: {type: integer}, version: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/parts/{part}:
     parameters:
       - {$ref: "#/components/parameters/table"}
@@ -238,6 +256,7 @@ paths:
       summary: Make a kept version current again
       parameters:
         - {name: version, in: query, description: By default the one before, schema: {type: integer, minimum: 1}}
+        - *discard
       responses:
         "200":
           description: The versions, afterwards
@@ -462,6 +481,7 @@ components:
         merge: {type: boolean, default: false, description: "Add the input, if any, to the table"}
         remove: {$ref: "#/components/schemas/Remove"}
         remove_prefix: {$ref: "#/components/schemas/RemovePrefix"}
+        discard_appended: {type: boolean}
         from_scratch: {$ref: "#/components/schemas/FromScratch"}
     Remove: {type: array, items: {type: string}, description: Keys of which every copy is left out}
     RemovePrefix: {type: array, items: {type: string}, description: Keys that start so are left out}

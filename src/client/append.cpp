@@ -13,8 +13,13 @@ namespace {
 
 pb::JobRecord await_verdict(ClusterClient& client, uint64_t job) {
   constexpr uint32_t kHoldMs = 1'000;
+  pb::Request request;
+  request.mutable_watch_job()->set_job(job);
+  request.mutable_watch_job()->set_wait_ms(kHoldMs);
+  request.mutable_watch_job()->set_verdict_only(true);
   for (;;) {
-    if (const pb::JobView view = fetch_job(client, job, kHoldMs); has_ended(view)) return view.record();
+    if (const auto view = client.ask<pb::JobView>(request, {.hold_ms = kHoldMs}); has_ended(view))
+      return view.record();
   }
 }
 

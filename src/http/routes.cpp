@@ -66,6 +66,7 @@ void refuse(HttpConnection& connection, ResponseHead head, std::string_view mess
   constexpr size_t kMostMessageBytes = 8 << 10;
   message = message.substr(0, kMostMessageBytes);
   if (head.status == 401) head.fields["WWW-Authenticate"] = "Bearer";
+  if (head.status == 503) head.fields["Retry-After"] = "1";
   if (head.status == 415) head.fields["Accept-Encoding"] = "gzip, zstd";
   connection.respond(head, to_text({{"error", message}}, -1));
 }
@@ -74,8 +75,8 @@ void route(Gateway& gateway, HttpConnection& connection, const Target& target, G
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
-  for (const auto routes : {job_routes, table_routes, version_routes, takedown_routes, output_root_routes,
-                            cdx_routes, cluster_routes}) {
+  for (const auto routes : {job_routes, append_routes, table_routes, version_routes, takedown_routes,
+                            output_root_routes, cdx_routes, cluster_routes}) {
     for (const Route& route : routes()) {
       auto names = target.match(route.path);
       if (!names) continue;

@@ -36,6 +36,7 @@ struct Route {
 
 // docs/openapi.yaml describes them all.
 std::vector<Route> job_routes();
+std::vector<Route> append_routes();
 std::vector<Route> table_routes();
 std::vector<Route> version_routes();
 std::vector<Route> takedown_routes();

@@ -295,6 +295,8 @@ void Membership::replace_own_leader(std::unique_ptr<Leader> leader, const Catalo
 void Membership::deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming) {
   const std::lock_guard lock(mutex_);
   if (!own_leader_ || !own_leader_->running()) fail(Fault::kStale, "{} is not the leader", node_.name);
+  if (request.has_append())
+    return appender_.post(std::make_shared<pb::Request>(std::move(request)), incoming);
   own_leader_->deliver(std::move(request), incoming);
 }
 

@@ -8,6 +8,7 @@
 #include "node/config_sync.h"
 #include "node/context.h"
 #include "node/origin/bottleneck.h"
+#include "node/uploads/appender.h"
 
 namespace prefixsort {
 
@@ -53,6 +54,7 @@ class Membership {
   NodeContext& node_;
   Catalog& catalog_;
   ConfigSync& config_;
+  Appender appender_{node_};
   std::atomic<NodeId> leader_ = kNoNode;
   // When the last heartbeat that got an answer was sent.
   std::atomic<int64_t> answered_ms_ = 0;

@@ -1,6 +1,7 @@
 """All directed cases, by name."""
 
 from . import (
+    appended,
     audited,
     counted,
     crowded,
@@ -40,6 +41,6 @@ CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained
 CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
 SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES | unsynced.CASES
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
-SCENARIOS |= modelled.CASES
+SCENARIOS |= modelled.CASES | appended.CASES
 CLUSTERS |= modelled.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "client/append.h"
 #include "protocol/names.h"
 
 namespace prefixsort {

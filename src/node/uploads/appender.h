@@ -5,10 +5,11 @@
 #include <map>
 #include <mutex>
 
-#include "client/append.h"
 #include "node/context.h"
 
 namespace prefixsort {
+
+class ClusterClient;
 
 // Group commit: while one merge of a table's posts runs, the next ones gather. Writers send to the leader's
 // node only so that groups are large. Several nodes may do this at once, as after a change of leader.

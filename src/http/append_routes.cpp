@@ -1,0 +1,44 @@
+#include "http/append_routes.h"
+
+#include "http/streamed_body.h"
+
+namespace prefixsort {
+namespace {
+
+void append(const ApiCall& call) {
+  const std::optional<std::string> id = call.target.text("request_id");
+  if (id == "") fail(Fault::kUsage, "'request_id' is empty; give it a value, or leave it out");
+  const Appended appended = append_body(call, {.table = call.names[0], .request_id = id.value_or("")});
+  call.answer({{"added", appended.lines}, {"version", appended.version}});
+}
+
+}  // namespace
+
+Appended append_body(const ApiCall& call, AppendRequest request,
+                     const std::function<LineBatches(LineBatches)>& convert) {
+  constexpr uint64_t kMostBytesWithoutTurn = 64 << 10;
+  constexpr int64_t kPatienceMs = 60'000;
+  request.patience_ms = kPatienceMs;
+  const UploadOptions options{.scratch = call.gateway.scratch(), .threads = 2, .runs_on_node = true};
+  Appended appended;
+  const auto take = [&](InputPieces body, uint64_t /*bytes*/) {
+    const LineBatches batches = read_batches(std::move(body), {.max_window_bytes = kMaxBodyWindowBytes});
+    appended = append_lines(call.client, request, convert(batches), options);
+  };
+  if (call.connection.stated_body_bytes().value_or(UINT64_MAX) > kMostBytesWithoutTurn) {
+    const Gateway::Slot turn = call.gateway.take_turn();
+    stream_body(call.connection, kMaxUploadBytes, take);
+    return appended;
+  }
+  // There are too few turns for all writers to wait with one.
+  const Gateway::Slot place = call.gateway.take_polling_place();
+  const std::string text = call.read_text(kMostBytesWithoutTurn);
+  const Gateway::Slot turn =
+      detect_compression(text) == Compression::kNone ? nullptr : call.gateway.take_turn();
+  take(open_text(text, "the request's body"), text.size());
+  return appended;
+}
+
+std::vector<Route> append_routes() { return {{"POST", "/v1/tables/*/append", append, {"request_id"}}}; }
+
+}  // namespace prefixsort
