@@ -16,7 +16,6 @@
 #include "node/accounts.h"
 #include "node/limits.h"
 #include "node/listing/list_store.h"
-#include "node/origin/effort.h"
 #include "node/origin/open_source.h"
 #include "node/origin/write_back.h"
 #include "node/owner/rewrite_models.h"
@@ -70,8 +69,6 @@ struct NodeContext {
   SortMemory sort_memory{limits.sort_bytes, std::min(limits.ranges_at_once, limits.threads + 2)};
   RewriteModels rewrite_models{store, sort_memory, limits.training_bytes};
   SpillBudget buffers;
-  CompressionEffort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4,
-                           [this] { return puller.links_are_busy(); }};
   LongKeyTurns long_key_turns{limits.long_key_bytes};
   ReplyRoom reply_room{limits.replies_bytes};
   Network network;

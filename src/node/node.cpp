@@ -140,6 +140,7 @@ void Node::end_job(uint64_t job, bool committed) {
   context_.unclosed_sessions.forget(job);
   context_.lists.forget(job);
   context_.input_files.forget(job);
+  context_.slice_tables.forget(job);
   slices_.close_job(job);
   job_ended_ms_ = steady_ms();
 }
@@ -156,6 +157,7 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   context_.unclosed_sessions.forget_all_but(open_jobs);
   context_.lists.forget_all_but(open_jobs);
   context_.input_files.forget_all_but(open_jobs);
+  context_.slice_tables.forget_all_but(open_jobs);
   *inventory.mutable_heartbeat() = membership_.report_to(leader);
   return inventory;
 }
@@ -251,16 +253,26 @@ void Node::note_backlog(const Call& call, const pb::Request& request, bool may_r
   backlog_.add(call, patience_ms);
 }
 
+void Node::serve_slices(const Call& call, const std::shared_ptr<const pb::Request>& request,
+                        int64_t arrived_ms) {
+  serving_.post([=, this, posted_ms = steady_ms()] {
+    context_.serving_wait_ms = steady_ms() - posted_ms;
+    if (slices_.defer(request->slices(), call->charge.job,
+                      [=, this] { serve_slices(call, request, arrived_ms); }))
+      return;
+    answer(call, [&] {
+      pb::SliceReplies reply = slices_.answer(request->slices(), call->charge, call->from);
+      reply.set_held_ms(static_cast<uint32_t>(std::min<int64_t>(steady_ms() - arrived_ms, 10'000)));
+      return reply;
+    });
+  });
+}
+
 bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request) {
   const uint64_t job = call->charge.job;
   switch (request->body_case()) {
     case pb::Request::kSlices:
-      answer_on(serving_, call, [=, this, arrived_ms = steady_ms()] {
-        context_.effort.note_wait(context_.serving_wait_ms = steady_ms() - arrived_ms);
-        pb::SliceReplies reply = slices_.answer(request->slices(), call->charge, call->from);
-        reply.set_held_ms(static_cast<uint32_t>(std::min<int64_t>(steady_ms() - arrived_ms, 10'000)));
-        return reply;
-      });
+      serve_slices(call, request, steady_ms());
       return true;
     case pb::Request::kWriteFile:
       note_backlog(call, *request, !gives_up(request->write_file()));

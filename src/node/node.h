@@ -36,6 +36,7 @@ class Node {
   void answer_inventory(const Call& call, const pb::GetInventory& request);
   void check_epoch(uint64_t epoch, NodeId sender);
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
+  void serve_slices(const Call& call, const std::shared_ptr<const pb::Request>& request, int64_t arrived_ms);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   void sort(const Call& call, const pb::SortSplits& command, const std::shared_ptr<Task>& task);
   bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
@@ -68,7 +69,6 @@ class Node {
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
   // wait for their own pool on other nodes, along a tree and with a timeout. base/wait_order.h puts locks and
   // loans into the same order, and asserts it.
-  Workers sorting_{1, kJobNiceness};
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
   Workers ranges_{context_.limits.ranges_at_once, kJobNiceness + 10};
   Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
@@ -82,6 +82,7 @@ class Node {
   Workers planning_{kJobsAtOnce};                   // waits for its parent's plan
   Workers records_{1};
   Workers configuring_{1};
+  Workers sorting_{1, kJobNiceness};  // ends first, since the end of a sort posts work to the others
 };
 
 }  // namespace prefixsort

@@ -55,7 +55,7 @@ class ListedTable {
 }  // namespace
 
 bool should_pack(const pb::SortSplits& command, uint64_t expected_bytes) {
-  constexpr uint64_t kLeastBytes = UINT64_MAX;  // until calls for slices can wait
+  constexpr uint64_t kLeastBytes = 16 << 20;
   return !command.later_night() && !command.has_removals() && expected_bytes >= kLeastBytes;
 }
 

@@ -48,7 +48,7 @@ bool SliceServer::defer(const pb::SliceCall& call, uint64_t job, const std::func
         const auto loaded = node_.plan(job, request.plan_epoch());
         if (table->defer(request.range(), resume)) return true;
         if (table->find(loaded->plan, request.range())) return false;
-      } catch (const Error&) {
+      } catch (const std::exception&) {
         return false;  // the answer says why
       }
     }
@@ -78,7 +78,7 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
   const auto removals = request.has_removals() ? fetch_removals(node_, session.job, [] {}) : nullptr;
   OriginSlice& slice =
       session.slice.emplace(node_.buffers, packing, node_.limits.packet_bytes_for(packing), local);
-  if (!local) slice.set_codec(node_.effort.next_codec(steady_ms(), packing));
+  if (!local) slice.set_codec(choose_codec(packing));
 
   pb::SliceReply reply;
   const auto open_slice = [&] {
@@ -140,7 +140,7 @@ pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& 
   session.turns = UINT32_MAX;  // if this one fails, no other may follow
   const pb::SliceReply opening = session.slice ? pb::SliceReply() : open(session, request, local);
   if (!local && (request.step() == pb::SliceRequest::MORE || request.step() == pb::SliceRequest::TAILS))
-    session.slice->set_codec(node_.effort.next_codec(steady_ms(), session.slice->packing()));
+    session.slice->set_codec(choose_codec(session.slice->packing()));
   session.packet.clear();
   pb::SliceReply reply = session.slice->answer(request);
   reply.MergeFrom(opening);

@@ -15,8 +15,12 @@ class SliceServer {
  public:
   explicit SliceServer(NodeContext& node) : node_(node) {}
 
-  // If a slice of the call is still being sorted, this returns true, and `resume` is called when it may be
-  // ready.
+  // Of each reply that is not stored packed. Only a job that asks for it sends keys unpacked.
+  std::function<Codec(const Packing&)> choose_codec = [this](const Packing& packing) {
+    return packing.fast_network && !node_.puller.links_are_busy() ? Codec::kNone : Codec::kSmall;
+  };
+
+  // Returns true if a slice of the call is still being sorted. `resume` is then called once it may be ready.
   bool defer(const pb::SliceCall& call, uint64_t job, const std::function<void()>& resume);
   pb::SliceReplies answer(const pb::SliceCall& call, Charge charge, Peer owner);
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);

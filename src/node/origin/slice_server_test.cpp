@@ -12,8 +12,6 @@ constexpr Peer kOwner{1, 1};
 class SliceServerTest : public testing::Test {
  protected:
   SliceServerTest() {
-    // A look at the cores that lies in the future is never repeated, so only set_busy() changes the codec.
-    node_.effort.next_codec(INT64_MAX / 4, {});
     add_source(kShortSource, 50);
     add_source(kLongSource, 3000);
   }
@@ -45,7 +43,9 @@ class SliceServerTest : public testing::Test {
     request.set_turn(turn);
     return request;
   }
-  void set_busy(bool busy) { node_.effort.note_wait(busy ? 60'000 : 0); }
+  void set_busy(bool busy) {
+    server_.choose_codec = [busy](const Packing&) { return busy ? Codec::kBalanced : Codec::kSmall; };
+  }
   pb::SliceReply ask(const pb::SliceRequest& request) {
     if (codec_alternates_) set_busy(++calls_ % 2 == 0);
     return server_.answer(request, kJob, kOwner);
