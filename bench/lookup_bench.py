@@ -1,178 +1,171 @@
 #!/usr/bin/python3
-"""Times HTTP look-ups from several clients, on one-core nodes: alone, during a job, and beside downloads.
+"""Times look-ups on one-core nodes, with uneven traffic and 30% misses, and checks every answer.
 
-INPUT is a folder of files whose keys hold no NUL, as from `prefixsort gen urls --bytes 400M -o INPUT`.
-Every answer is checked. Run it as `python3 -m bench.lookup_bench`.
+INPUT is a folder of CDXJ files, as from `prefixsort gen cdx --bytes 600M --shards 4 -o INPUT`.
+Run it as `python3 -m bench.lookup_bench`, after building `lookup_load`.
 """
 
 import argparse
 import contextlib
-import ctypes
-import http.client
 import itertools
+import json
 import os
-import ssl
+import signal
 import statistics
 import subprocess
 import tempfile
-import threading
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from urllib.parse import urlencode
 
-from bench.read_bench import PROGRAM, draw_look_ups
+from bench.read_bench import PROGRAM
 from bench.rig.answers import add_up
 from bench.rig.product import Product, ProductOptions, start_product
-from bench.rig.shell import run
+from bench.rig.shell import Command, run, wait_until
 from bench.rig.testbed import Links, build_testbed
+from bench.rig.traffic import cpu_seconds
 from bench.rig.workload import Workload
 
-LookUps = list[tuple[bytes, bytes]]
-PAUSE_SECONDS = 0.01  # between a client's look-ups
+LOAD = PROGRAM.with_name("lookup_load")
 
 
-@dataclass(frozen=True)
-class Server:
-    address: str
-    token: str
-    authority: Path | None  # for TLS
+class Bench:
+    """Each method that is listed in CASES is one. They run in that order, on one table."""
 
-    def connect(self) -> http.client.HTTPConnection:
-        if not self.authority:
-            return http.client.HTTPConnection(self.address)
-        tls = ssl.create_default_context(cafile=self.authority)
-        return http.client.HTTPSConnection(self.address, context=tls)
+    CASES = ("plain", "cat", "cold", "leader", "night", "flood", "deltas", "takedowns")
 
-    def start_get(self, connection: http.client.HTTPConnection, query: str) -> None:
-        headers = {"Authorization": f"Bearer {self.token}"}
-        connection.request("GET", f"/v1/tables/t/keys?{query}", headers=headers)
+    def __init__(self, options: argparse.Namespace, product: Product) -> None:
+        self.options, self.product = options, product
+        self.lines = self.visible = product.work / "lines"
+        run([options.binary, "sort", *options.input.iterdir(), "-o", self.lines])
+        self.submit("t")
+        self.nodes = product.ask("cluster", "status", "--json")["nodes"]
 
+    def submit(self, table: str) -> float:
+        start, files = time.monotonic(), self.options.input / "*"
+        run(self.product.command("submit", table, "--shared", files, "--mirror", "before-commit"))
+        return time.monotonic() - start
 
-@contextlib.contextmanager
-def inside_namespace(name: str) -> Iterator[None]:
-    """Leaves it again, since the rig ends every process that it finds there."""
+    def load(self, title: str, without: str = "", **settings: object) -> None:
+        secrets = self.product.work / "secrets"
+        nodes = [node for node in self.nodes if node["name"] != without]
+        usual: dict[str, object] = {"lines": self.lines, "expect": self.visible, "token": secrets / "token"}
+        usual |= {"hosts": ",".join(node["http_address"] for node in nodes), "seed": time.time_ns() % 10**6}
+        usual |= {"clients": self.options.clients, "seconds": self.options.seconds}
+        usual |= {"ca": secrets / "ca.pem"} if self.product.testbed else {}
+        command: Command = [LOAD, *(f"{name}={value}" for name, value in (usual | settings).items())]
+        pids = [node["pid"] for node in nodes]
+        before = cpu_seconds(pids)
+        result = json.loads(run(self.product.on_client(command)))
+        cpu_us = 1e6 * (cpu_seconds(pids) - before) / result["requests"]
+        text = "{per_s} a second, {failed} refused; ms: median {p50}, 99th percentile {p99}, longest {max}"
+        print(f"{title}: {cpu_us:.0f} µs of CPU each, {text.format(**result)}", flush=True)
 
-    def enter(descriptor: int) -> None:
-        if ctypes.CDLL(None).setns(descriptor, 0) != 0:
-            raise SystemExit(f"cannot enter or leave the network namespace {name}")
+    def both_routes(self, title: str) -> None:
+        self.load(f"{title}, /keys")
+        self.load(f"{title}, /cdx", mode="cdx")
 
-    with open("/proc/self/ns/net", "rb") as home, open(f"/run/netns/{name}", "rb") as namespace:
-        enter(namespace.fileno())
-        try:
-            yield
-        finally:
-            enter(home.fileno())
+    def plain(self) -> None:
+        self.both_routes("plain")
+        self.load("plain, at 1,000 a second", rate=1000)
 
-
-def run_client(server: Server, look_ups: LookUps, seconds: float) -> list[float | None]:
-    """The milliseconds of each look-up, or None if it was refused."""
-    with contextlib.suppress(PermissionError):  # so that a busy machine does not delay the clients themselves
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-    connection = server.connect()
-    connection.connect()
-    times: list[float | None] = []
-    end = time.monotonic() + seconds
-    for prefix, expected in itertools.cycle(look_ups):
-        start = time.monotonic()
-        if start > end:
-            break
-        server.start_get(connection, urlencode({"prefix": prefix}))
-        response = connection.getresponse()
-        if response.read() != expected and response.status == 200:
-            raise SystemExit(f"a wrong answer for {prefix!r}")
-        times.append(1000 * (time.monotonic() - start) if response.status == 200 else None)
-        time.sleep(PAUSE_SECONDS)
-    return times
-
-
-@contextlib.contextmanager
-def stalled_downloads(server: Server) -> Iterator[None]:
-    with contextlib.ExitStack() as stack:
-        for _ in range(24):
-            server.start_get(stack.enter_context(contextlib.closing(server.connect())), "")
-        time.sleep(2)  # for their sockets to fill
-        yield
-
-
-@contextlib.contextmanager
-def repeating(work: Callable[[], object]) -> Iterator[None]:
-    done = threading.Event()
-    seconds = []
-
-    def repeat() -> None:
-        while not done.is_set():
+    def cat(self) -> None:
+        seconds = []
+        for prefix in run([LOAD, f"lines={self.lines}", "mode=print", "count=200"]).splitlines():
             start = time.monotonic()
-            work()
+            answer = run(self.product.command("cat", "t", "--prefix", prefix))
             seconds.append(time.monotonic() - start)
+            command = ["env", "LC_ALL=C", "look", prefix, str(self.visible)]
+            if answer != subprocess.run(command, capture_output=True, text=True, check=False).stdout:
+                raise SystemExit(f"a wrong answer for {prefix!r}")
+        print(f"cat --prefix: median {1000 * statistics.median(seconds):.1f} ms")
 
-    thread = threading.Thread(target=repeat)
-    thread.start()
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
-    print(f"the job, until mirrored: median {statistics.median(seconds):.2f} s")
+    def cold(self) -> None:
+        """As on a table far larger than memory, nearly every block comes from the disk."""
+        files = [path for node in self.nodes for path in Path(node["dir"]).glob("data/*/segment-*")]
+        with ThreadPoolExecutor() as pool:
+            loading = pool.submit(self.load, "uncached, even traffic", zipf=0)
+            while not loading.done():
+                for path in files:
+                    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                time.sleep(0.02)
+            loading.result()
 
+    def leader(self) -> None:
+        name = self.product.ask("cluster", "status", "--json")["leader"]
+        pid = next(node["pid"] for node in self.nodes if node["name"] == name)
+        with ThreadPoolExecutor() as pool:
+            loading = pool.submit(self.load, "the leader is paused", name, rate=1000, seconds=15)
+            time.sleep(5)
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                loading.result()
+            finally:
+                os.kill(pid, signal.SIGCONT)
+        wait_until(self.product.is_ready, "the old leader to return")
 
-def describe(times: list[float | None]) -> str:
-    served = [each for each in times if each is not None]
-    text = f"{len(served)} served, {len(times) - len(served)} refused"
-    if len(served) < 100:
-        return text
-    median, p99 = statistics.median(served), statistics.quantiles(served, n=100)[98]
-    return f"{text}; median {median:.2f} ms, 99th percentile {p99:.1f} ms"
+    def beside_nights(self, title: str, **settings: object) -> None:
+        def night() -> float:
+            seconds = self.submit("u")
+            run(self.product.command("rm", "u"))
+            return seconds
 
+        alone, beside = [night() for _ in range(3)], []
+        with ThreadPoolExecutor() as pool:
+            loading = pool.submit(self.load, title, "", seconds=1.5 * sum(alone), **settings)
+            time.sleep(2)  # while it reads the lines
+            while not loading.done():
+                beside.append(night())
+            loading.result()
+        medians = [statistics.median(times) for times in (alone, beside[:-1] or beside)]
+        print("  a night until mirrored: {:.2f} s alone, and {:.2f} s beside those".format(*medians))
 
-def benchmark(options: argparse.Namespace, product: Product) -> None:
-    def submit(table: str) -> None:
-        run(product.command("submit", table, "--shared", options.input / "*", "--mirror", "before-commit"))
+    def night(self) -> None:
+        self.beside_nights("during nights", rate=1000, clients=128)
 
-    reference, secrets = product.work / "reference", product.work / "secrets"
-    run([options.binary, "sort", *options.input.iterdir(), "-o", reference])
-    submit("t")
-    address = product.ask("cluster", "status", "--json")["nodes"][-1]["http_address"]
-    authority = secrets / "ca.pem" if product.testbed else None
-    server = Server(address, (secrets / "token").read_text().strip(), authority)
-    shares = [draw_look_ups(reference, 200) for _ in range(options.clients)]
-    tables = (f"u{number}" for number in itertools.count())
+    def flood(self) -> None:
+        self.beside_nights("a flood during nights", clients=32 * len(self.nodes))
 
-    def job() -> None:
-        submit(table := next(tables))
-        run(product.command("rm", table))
+    def change_visible(self, added: list[bytes], hidden: set[bytes]) -> None:
+        lines = self.visible.read_bytes().splitlines(keepends=True) + added
+        self.visible = self.product.work / "visible"
+        self.visible.write_bytes(b"".join(sorted(one for one in lines if one.split()[0] not in hidden)))
 
-    cases = {
-        "alone": contextlib.nullcontext(),
-        "during a job": repeating(job),
-        "beside 24 stalled downloads": stalled_downloads(server),
-    }
-    with contextlib.ExitStack() as stack:
-        if product.testbed:
-            stack.enter_context(product.testbed.capped())
-            stack.enter_context(inside_namespace(product.testbed.client.namespace))
-        pool = stack.enter_context(ProcessPoolExecutor(options.clients))
-        for name, load in cases.items():
-            with load:
-                clients = [pool.submit(run_client, server, share, options.seconds) for share in shares]
-                times = [each for client in clients for each in client.result()]
-                print(f"{name}: {describe(times)}", flush=True)
+    def deltas(self) -> None:
+        """Three nights, each of which captures 0.3% of the URLs again."""
+        lines, added = self.lines.read_bytes().splitlines(keepends=True), []
+        for night in range(3):
+            new = [line.replace(b" 202", b" 203", 1) for line in lines[100 * night :: 333]]
+            (self.product.work / "new").write_bytes(b"".join(new))
+            run(self.product.command("merge", "t", self.product.work / "new"))
+            added += new
+        self.change_visible(added, set())
+        self.both_routes("after three merges")
+
+    def takedowns(self) -> None:
+        with self.lines.open("rb") as lines:
+            hidden = {line.split()[0] for line in itertools.islice(lines, 0, 10**6, 1000)}
+        for url in hidden:
+            words = ["takedown", "add", "t", "--reason", "a test", "--prefix", os.fsdecode(url + b" ")]
+            run(self.product.command(*words))
+        self.change_visible([], hidden)
+        self.both_routes(f"with {len(hidden)} takedowns")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("input", metavar="INPUT", type=lambda text: Path(text).resolve())
+    parser.add_argument("--cases", nargs="+", choices=Bench.CASES, default=Bench.CASES)
     parser.add_argument("--binary", type=Path, default=PROGRAM)
-    parser.add_argument("--nodes", type=int, default=4)
-    parser.add_argument("--memory", default="256M", help="of each node")
-    parser.add_argument("--mbit", type=float, help="use the rig's capped links and TLS, which needs root")
-    parser.add_argument("--clients", type=int, default=8)
-    parser.add_argument("--seconds", type=float, default=10, help="of each case")
+    parser.add_argument("--nodes", type=int, default=4, help="they take this process's last cores, in turn")
+    parser.add_argument("--memory", default="1G", help="of each node")
+    parser.add_argument("--mbit", type=float, help="use the rig, with TLS and this cap or 0; it needs root")
+    parser.add_argument("--clients", type=int, default=32)
+    parser.add_argument("--seconds", type=float, default=5, help="of most cases")
     parser.add_argument("--work", help="the folder for the nodes' disks")
     options = parser.parse_args()
-    cores = sorted(os.sched_getaffinity(0))[-options.nodes :]
+    cores = (sorted(os.sched_getaffinity(0), reverse=True) * options.nodes)[: options.nodes]
     with tempfile.TemporaryDirectory(dir=options.work) as folder, contextlib.ExitStack() as stack:
         work, testbed = Path(folder), None
         if options.mbit is not None:
@@ -182,8 +175,13 @@ def main() -> None:
         product = Product("prefixsort", options.binary, choices, testbed, workload, work / "cluster")
         stack.enter_context(start_product(product))
         for pid, core in zip(product.pids, cores):
-            subprocess.run(["taskset", "-apc", str(core), str(pid)], check=True, capture_output=True)
-        benchmark(options, product)
+            subprocess.run(["taskset", "-apc", str(core), str(pid)], check=False, capture_output=True)
+        bench = Bench(options, product)
+        if testbed:
+            stack.enter_context(testbed.capped())
+        for case in Bench.CASES:
+            if case in options.cases:
+                getattr(bench, case)()
 
 
 if __name__ == "__main__":

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
 #include <utility>
 
+#include "base/cached_reads.h"
 #include "base/disk_call.h"
 #include "base/error.h"
 
@@ -84,7 +86,11 @@ uint64_t File::size() const {
 void File::read_at(uint64_t offset, char* out, size_t size) const {
   for (size_t done = 0; done < size;) {
     const DiskCall call(path_);
-    const ssize_t got = ::pread(descriptor_, out + done, size - done, static_cast<off_t>(offset + done));
+    const iovec rest{out + done, size - done};
+    const auto from = static_cast<off_t>(offset + done);
+    const ssize_t got = CachedReads::is_on() ? ::preadv2(descriptor_, &rest, 1, from, RWF_NOWAIT)
+                                             : ::pread(descriptor_, rest.iov_base, rest.iov_len, from);
+    if (got < 0 && CachedReads::is_on()) throw CachedReads::Miss();
     if (got == 0) fail(Fault::kCorrupt, "{} is cut short", path_.string());
     if (got < 0 && errno != EINTR) fail_on("read", path_);
     if (got > 0) done += static_cast<size_t>(got);

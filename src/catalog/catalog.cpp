@@ -12,6 +12,7 @@
 #include "catalog/keepers/keeper_feed.h"
 #include "catalog/keepers/recovery.h"
 #include "catalog/number_file.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
@@ -64,6 +65,10 @@ class LeaderTerm final : public Catalog::Term {
     // What was found may never have reached a quorum. It must, under this epoch, before it is served.
     feed_ = std::make_unique<KeeperFeed>(keepers_, *access_, *lease_, recovered);
     feed_->await_quorum();
+    // Nodes may not have been told of it either. That is waited for while they assemble.
+    if (records_.empty()) feed_->settle(true);
+    has_recalled_ = records_.empty();
+    if (!has_recalled_) recall_thread_ = std::jthread([this, first = head_] { recall_old_leases(first); });
     config_thread_ = std::jthread([this] { maintain_config(); });
     feed_->await_watchers(recovered.head, recovered.config);
     EtcdClient etcd(*access_);
@@ -74,7 +79,9 @@ class LeaderTerm final : public Catalog::Term {
   Catalog::Records take_records() override { return std::move(records_); }
   std::string lineage() const override { return lineage_.SerializeAsString(); }
   bool holds() const override { return lease_->holds(); }
-  std::function<bool()> proof() const override { return lease_->proof(); }
+  std::function<bool()> proof() const override {
+    return [this, is_proven = lease_->proof()] { return has_recalled_ && is_proven(); };
+  }
   bool falters() const override { return lease_->falters(); }
   void require_room(uint64_t bytes) const override { feed_->require_room(bytes); }
 
@@ -85,14 +92,34 @@ class LeaderTerm final : public Catalog::Term {
     return bytes;
   }
 
+  uint64_t write_visible(const Catalog::Records& changes, Charge charge, bool replaces) override {
+    std::unique_lock lock(write_mutex_);
+    shown_until_ms_ = boot_ms() + trusted_ms(kUnsettledMs + read_lease_ms(keepers_.nodes()));
+    is_of_job_ = charge.job != 0;
+    const uint64_t bytes = write_locked(changes, charge, true);
+    const Stamp write = head_;
+    await_watchers(lock);
+    if (replaces) feed_->recall_leases(write);
+    return bytes;
+  }
+
+  void settle() override {
+    feed_->settle(!is_of_job_);  // a job writes its report next
+    shown_until_ms_ = INT64_MAX;
+  }
+
+  std::optional<Stamp> shown() const override {
+    return has_recalled_ && boot_ms() < shown_until_ms_ ? std::optional(feed_->settled()) : std::nullopt;
+  }
+
  private:
-  uint64_t write_locked(const Catalog::Records& changes, Charge charge) {
+  uint64_t write_locked(const Catalog::Records& changes, Charge charge, bool is_visible = false) {
     const uint64_t bytes_before = store_.wire_bytes();
     const Stamp next{epoch_, next_sequence(head_.sequence, unix_ms())};
     if (!holds()) fail(Fault::kStale, "this node no longer leads");
     try {
       store_.write(head_, next, changes, charge);
-      feed_->add(next, changes, charge);
+      feed_->add(next, changes, charge, is_visible);
       feed_->await_quorum();
     } catch (const std::exception& error) {
       lease_->end(error.what());
@@ -118,6 +145,14 @@ class LeaderTerm final : public Catalog::Term {
     const keeper::Config config = config_;
     lock.unlock();
     feed_->await_watchers(write, config);
+  }
+
+  void recall_old_leases(Stamp first_write) try {
+    feed_->recall_leases(first_write);
+    feed_->settle(true);
+    has_recalled_ = true;
+  } catch (const std::exception& error) {
+    lease_->end(error.what());
   }
 
   // Follows the cluster file's list of keepers, and records which are out.
@@ -159,7 +194,11 @@ class LeaderTerm final : public Catalog::Term {
   keeper::Config config_;
   keeper::Config lineage_;  // has only the founding and the gaps
   std::unique_ptr<KeeperFeed> feed_;
+  std::atomic<bool> has_recalled_ = false;  // the leases from before this term
+  std::atomic<int64_t> shown_until_ms_ = INT64_MAX;
+  bool is_of_job_ = false;  // the last visible write
   std::jthread config_thread_;
+  std::jthread recall_thread_;
 };
 
 }  // namespace
@@ -171,6 +210,7 @@ struct Catalog::State {
                                         sequence_file(*options.cluster(), options.self))),
         shared(std::make_shared<Shared>(std::move(options))) {
     if (const Founding founding = keeper->founding(); founding == served()) joined = founding;
+    keeper->grants().set_nodes(shared->options.cluster()->nodes.size());
   }
 
   Founding served() const { return read_founding(served_file(*shared->options.cluster())); }
@@ -189,6 +229,8 @@ struct Catalog::State {
 
   std::shared_ptr<Keeper> keeper;  // with the polls that are under way
   std::shared_ptr<Shared> shared;
+  std::shared_ptr<ReadLease> read_lease =
+      std::make_shared<ReadLease>(shared->options.self, static_cast<uint32_t>(random_id()) | 1);
   std::atomic<Founding> joined = kNoFounding;  // both the folder and the host are on record for it
   std::atomic<Founding> refused = kNoFounding;
   AbsentMembers absent_members;
@@ -285,6 +327,14 @@ std::string Catalog::serve_peer(std::string_view request) {
   keeper::Request message;
   if (!message.ParseFromArray(request.data(), static_cast<int>(request.size())))
     fail(Fault::kCorrupt, "a request to the catalogue's keeper does not parse");
+  if (message.poll().has_recall())
+    return state_->read_lease->recall(to_stamp(message.poll().recall()), boot_ms()).SerializeAsString();
+  if (Keeper& own = *state_->keeper; message.poll().has_reader()) {
+    if (message.founding() != own.founding()) return {};
+    return own.grants()
+        .serve(message.poll().reader(), own.watch().state(boot_ms()), boot_ms())
+        .SerializeAsString();
+  }
   if (message.has_poll()) return state_->keeper->watch().serve(message, boot_ms()).SerializeAsString();
   keeper::Answer answer = state_->keeper->serve(message);
   if (answer.standing() != keeper::SOUND) answer.set_served(state_->served());
@@ -300,14 +350,37 @@ bool Catalog::is_poll(std::string_view request) {
 
 void Catalog::poll_keepers() {
   const int64_t sent_ms = boot_ms();
-  const KeeperWatch::Round round = state_->keeper->watch().next_round(sent_ms);
-  for (const NodeId peer : round.keepers) {
-    const auto answered = [keeper = state_->keeper, peer, sent_ms](const Reply& reply) {
-      if (keeper::Answer answer; !reply.error && answer.ParseFromString(reply.body))
-        keeper->watch().note_answer(peer, answer, sent_ms, boot_ms());
-    };
-    state_->shared->options.call_peer(peer, round.request.SerializeAsString(), {}, answered);
-  }
+  const auto poll = [&](const KeeperWatch::Round& round, const auto& asker) {
+    for (const NodeId peer : round.keepers) {
+      state_->shared->options.call_peer(peer, round.request.SerializeAsString(), {}, [=](const Reply& reply) {
+        if (keeper::Answer answer; !reply.error && answer.ParseFromString(reply.body))
+          asker->note_answer(peer, answer, sent_ms, boot_ms());
+      });
+    }
+  };
+  const std::shared_ptr<KeeperWatch> watch(state_->keeper, &state_->keeper->watch());
+  poll(watch->next_round(sent_ms), watch);
+  const auto cluster = state_->shared->options.cluster();
+  state_->keeper->grants().set_nodes(cluster->nodes.size());
+  KeeperWatch::Round renewal =
+      state_->read_lease->next_round(cluster->keepers, cluster->nodes.size(), sent_ms);
+  renewal.request.set_founding(state_->keeper->founding());
+  poll(renewal, state_->read_lease);
+}
+
+bool Catalog::is_current(Stamp stamp) { return state_->read_lease->covers(stamp, boot_ms()); }
+
+void Catalog::refresh(KeeperSnapshot& snapshot, const std::function<bool(std::string_view)>& wanted) {
+  constexpr int64_t kAnswerMs = 1000;
+  if (snapshot.config.empty() || !state_->keeper->grants().shows(snapshot))
+    snapshot = state_->keeper->snapshot(wanted);
+  keeper::Request request;
+  request.set_founding(state_->keeper->founding());
+  request.mutable_poll()->mutable_reader();
+  const auto vouch = std::bind_front(vouch_for, std::cref(snapshot));
+  const KeeperGroup keepers(state_->shared->options);
+  if (!vouch(keepers.ask_all(members_of(parse_config(snapshot.config)), request, vouch, kAnswerMs)))
+    fail(Fault::kUnreachable, "too few keepers vouch for this one's records");
 }
 
 }  // namespace prefixsort

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "catalog/config/cluster_file.h"
+#include "catalog/stamp.h"
 #include "net/network.h"
 
 namespace prefixsort {
@@ -55,6 +56,16 @@ class Catalog {
     // durable. If it throws kStale the outcome is unknown and the term is over: the next leader knows.
     // Returns the bytes exchanged with etcd, which it has also put on the meter.
     virtual uint64_t write(const Records& changes, Charge charge) = 0;
+    // The same for a write that readers can see. If it `replaces` something that they may have cached, it
+    // also waits until no node does so: see keepers/read_lease.h. Call `settle` once readers are shown the
+    // new state.
+    virtual uint64_t write_visible(const Records& changes, Charge charge, bool /*replaces*/) {
+      return write(changes, charge);
+    }
+    virtual void settle() {}
+    // The state that readers are shown. Nothing if a write has gone unsettled for so long that keepers may
+    // show it.
+    virtual std::optional<Stamp> shown() const { return Stamp{epoch(), 0}; }
   };
 
   explicit Catalog(Options options);
@@ -85,8 +96,15 @@ class Catalog {
     constexpr size_t kSlowestBytesPerMs = 50;
     return 10'000 + static_cast<int64_t>(bytes / kSlowestBytesPerMs);
   }
-  // Keeps this keeper in touch with the others. Call it many times a second; it never waits.
+  // Keeps this keeper in touch with the others, and renews the read lease. Call it many times a second; it
+  // never waits.
   void poll_keepers();
+  // Whether this node's read lease shows that no visible write after this one has been confirmed. It keeps a
+  // lease only while this is called now and then. Thread-safe, and never waits.
+  bool is_current(Stamp stamp);
+  // Asks the keepers whether the snapshot, which may be empty, is what readers must see. If not, it is
+  // replaced by this keeper's records with the wanted keys. Throws kUnreachable if those are in doubt too.
+  void refresh(KeeperSnapshot& snapshot, const std::function<bool(std::string_view)>& wanted);
 
  private:
   struct State;

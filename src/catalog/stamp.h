@@ -17,4 +17,12 @@ struct Stamp {
 
 using RecordMap = std::map<std::string, std::string>;
 
+// Some of one keeper's records.
+struct KeeperSnapshot {
+  RecordMap records;
+  std::string config;
+  Stamp visible;  // to readers, all states from this one to `stamp` are the same
+  Stamp stamp;
+};
+
 }  // namespace prefixsort

@@ -67,7 +67,7 @@ void list(ClusterClient& client, const LsOptions& options) {
     const int64_t age_ms = 1000 * json["oldest_check_age_seconds"].get<int64_t>();
     return fmt::print(stderr, "The oldest check of a stored file was {} ago.\n", format_duration(age_ms));
   }
-  OpenTable table(client, *options.table);
+  OpenTable table(client, *options.table, KeyBounds{}, std::nullopt, {}, OpenTable::Purpose::kInspect);
   const Json json = parts_json(table);
   write_to_output(options.json ? to_text(json) : format_parts(json));
 }

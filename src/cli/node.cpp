@@ -143,7 +143,7 @@ const Command command([](CLI::App& program) {
     DiskCall::set_own_folder(cluster.nodes[id].dir);
     std::thread(watch_for_hangs).detach();
     Node server(agreed, cluster, id);
-    const HttpServer http(cluster, id);
+    const HttpServer http(cluster, server.host());
     std::optional<EtcdMember> etcd;
     if (!cluster.local) etcd.emplace(cluster, cluster.nodes[id].machine, id);
     std::thread([&] { stop_when_told(server, etcd); }).detach();

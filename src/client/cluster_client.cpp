@@ -5,6 +5,8 @@
 #include "base/clock.h"
 #include "catalog/config/tokens.h"
 #include "client/descriptors.h"
+#include "client/view_cache.h"
+#include "net/direct_lines.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -12,6 +14,8 @@ namespace {
 
 constexpr size_t kInformants = 3;
 constexpr size_t kHintTag = SIZE_MAX;
+constexpr size_t kStandInTag = SIZE_MAX - 1;
+constexpr int64_t kStandInAfterMs = 60;
 constexpr int64_t kHintTimeoutMs = 3'000;
 constexpr int64_t kFirstSearchMs = 20;
 constexpr int64_t kSearchEveryMs = 150;
@@ -35,13 +39,19 @@ class ClusterClient::LeaderCall {
 
   std::string run() {
     if (const NodeId leader = client_.leader_; leader != kNoNode) send_to(leader);
+    if (options_.takes_stand_in)
+      next_stand_in_ms_ = started_ms_ + (started_ms_ < client_.leader_late_until_ms_ ? 0 : kStandInAfterMs);
     for (int64_t now_ms = started_ms_; now_ms < deadline_ms(); now_ms = steady_ms()) {
       if (now_ms >= next_search_ms_) search();
-      auto finished = calls_.next_within(std::min(next_search_ms_, deadline_ms()) - now_ms);
+      if (now_ms >= next_stand_in_ms_) ask_stand_in();
+      auto finished =
+          calls_.next_within(std::min({next_search_ms_, next_stand_in_ms_, deadline_ms()}) - now_ms);
       if (!finished) continue;
       if (finished->tag == kHintTag) {
         take_hint(finished->reply);
-      } else if (is_answer(static_cast<NodeId>(finished->tag), finished->reply)) {
+      } else if (finished->tag == kStandInTag
+                     ? stands_in(finished->reply)
+                     : is_answer(static_cast<NodeId>(finished->tag), finished->reply)) {
         return std::move(finished->reply.body);
       }
     }
@@ -78,6 +88,28 @@ class ClusterClient::LeaderCall {
     }
     const int64_t pause_ms = is_first ? kFirstSearchMs : kSearchEveryMs;
     next_search_ms_ = steady_ms() + (candidates_.empty() ? pause_ms : kDoubtAfterMs / 2);
+  }
+
+  // Each further keeper is asked after twice as long, so that those which are only slow get no flood.
+  void ask_stand_in() {
+    const auto cluster = client_.cluster_.get();
+    const auto keeper = [&] { return cluster->keepers[client_.stand_in_ % cluster->keepers.size()]; };
+    if (stand_in_gap_ms_ > kStandInAfterMs) ++client_.stand_in_;
+    if (candidates_.contains(keeper())) ++client_.stand_in_;
+    pb::Request request = request_;
+    request.set_for_stand_in(true);
+    calls_.start(kStandInTag, keeper(), request, {.timeout_ms = kRepeatAfterMs, .lane = Lane::kControl});
+    next_stand_in_ms_ = steady_ms() + stand_in_gap_ms_;
+    stand_in_gap_ms_ = std::min(2 * stand_in_gap_ms_, 2 * kDoubtAfterMs);
+  }
+
+  bool stands_in(const Reply& reply) {
+    if (reply.error && (reply.error->fault() == Fault::kMissing || reply.error->fault() == Fault::kConflict))
+      throw Error(*reply.error);
+    if (reply.error && stand_in_gap_ms_ <= 4 * kStandInAfterMs) next_stand_in_ms_ = 0;
+    if (!reply.error && steady_ms() >= client_.leader_late_until_ms_)
+      client_.leader_late_until_ms_ = steady_ms() + kDoubtAfterMs;
+    return !reply.error;
   }
 
   void take_hint(const Reply& reply) {
@@ -126,6 +158,8 @@ class ClusterClient::LeaderCall {
   std::set<NodeId> candidates_;
   int64_t started_ms_ = steady_ms();
   int64_t next_search_ms_ = 0;
+  int64_t next_stand_in_ms_ = INT64_MAX;
+  int64_t stand_in_gap_ms_ = kStandInAfterMs;
   std::string trouble_ = "no reply";
   std::string obstacle_;
   std::optional<int64_t> obstructed_since_ms_;
@@ -134,11 +168,18 @@ class ClusterClient::LeaderCall {
   int64_t disk_blamed_last_ms_ = 0;
 };
 
-ClusterClient::ClusterClient(ClusterFile cluster, std::shared_ptr<ReadBudget> read_budget)
+ClusterClient::ClusterClient(ClusterFile cluster, std::shared_ptr<ReadBudget> read_budget,
+                             const HostNode* host)
     : cluster_(std::move(cluster)),
       read_budget_(std::move(read_budget)),
       next_informant_(random_id() >> 1),
-      network_(network_options()) {}
+      stand_in_(random_id() >> 1),
+      network_(network_options()),
+      host_(host),
+      lines_(host != nullptr ? std::make_unique<DirectLines>(network_options()) : nullptr),
+      views_(host != nullptr ? std::make_unique<ViewCache>(*this, *host) : nullptr) {}
+
+ClusterClient::~ClusterClient() = default;
 
 NetworkOptions ClusterClient::network_options() const {
   const auto address_of = [this](NodeId node) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "catalog/config/cluster_watch.h"
+#include "client/host_node.h"
 #include "client/pin.h"
 #include "client/read_budget.h"
 #include "protocol/calls.h"
@@ -15,19 +16,30 @@ struct AskOptions {
   int64_t patience_ms = kClientPatienceMs;  // outlasts a change of leader
   int64_t hold_ms = 0;                  // how long a healthy leader may keep the request before it answers
   std::function<void()> check = [] {};  // called while waiting, and may throw to stop
+  bool takes_stand_in = false;  // if the leader is late, a keeper may answer, which knows nothing of safety
 };
+
+class DirectLines;
+class ViewCache;
 
 // A client's connections to a cluster. Thread-safe.
 class ClusterClient {
  public:
   explicit ClusterClient(ClusterFile cluster,
-                         std::shared_ptr<ReadBudget> read_budget = std::make_shared<ReadBudget>());
+                         std::shared_ptr<ReadBudget> read_budget = std::make_shared<ReadBudget>(),
+                         const HostNode* host = nullptr);
+  ~ClusterClient();
 
   // The cluster file as it is now: nodes may be added and drained during a long read or load.
   ClusterFile cluster() const { return *reread(); }
   Network& network() { return network_; }
   PinRenewer& pins() { return pins_; }
   ReadBudget& read_budget() const { return *read_budget_; }
+  // These are null unless it runs inside a node.
+  const HostNode* host() const { return host_; }
+  ViewCache* views() const { return views_.get(); }
+  DirectLines* lines() const { return lines_.get(); }
+  size_t node_count() const { return cluster_.get()->nodes.size(); }
   // Whether the cluster file has the node. This host's copy may be out of date.
   bool knows(NodeId node) const { return node < listing(node)->nodes.size(); }
   // Also for nodes that it lacks.
@@ -59,8 +71,13 @@ class ClusterClient {
   std::atomic<NodeId> leader_ = kNoNode;
   std::atomic<uint64_t> next_informant_;
   std::atomic<bool> ever_answered_ = false;
+  std::atomic<uint64_t> stand_in_;  // a place among the keepers
+  std::atomic<int64_t> leader_late_until_ms_ = 0;
   Network network_;
   PinRenewer pins_{*this};
+  const HostNode* host_;
+  std::unique_ptr<DirectLines> lines_;
+  std::unique_ptr<ViewCache> views_;
 };
 
 }  // namespace prefixsort

@@ -1,8 +1,10 @@
 #include "client/copy_call.h"
 
 #include <algorithm>
+#include <random>
 
 #include "base/clock.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
@@ -27,37 +29,63 @@ bool is_worth_leaving(double delay, double later_delay) {
 }  // namespace
 
 CopyCall::CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId only_holder)
-    : table_(table),
-      range_(range),
-      request_(std::move(request)),
-      only_holder_(only_holder),
-      calls_(table.client().network(), [] {}) {
-  if (only_holder == kNoNode) {
-    ask_another();
+    : table_(table), range_(range), request_(std::move(request)), only_holder_(only_holder) {
+  NodeId first = only_holder;
+  if (DirectLines* lines = table.client().lines();
+      lines != nullptr && first == kNoNode && request_.read_blocks().has_key()) {
+    direct_.emplace(*lines);
+    first = choose_for_lookup();
   } else {
-    ask(only_holder);
+    calls_.emplace(table.client().network(), [] {});
   }
+  first == kNoNode ? void(ask_another()) : ask(first);
+}
+
+// At random, so that a busy key uses both copies.
+NodeId CopyCall::choose_for_lookup() {
+  thread_local std::minstd_rand random(random_id());
+  const auto& holders = table_.range(range_).holders();
+  DirectLines& lines = *table_.client().lines();
+  if (const NodeId self = table_.client().host()->self;
+      std::ranges::count(holders, self) > 0 && !lines.is_suspect(self))
+    return self;
+  for (size_t left = holders.size(), first = random(); left > 0; --left) {
+    if (const NodeId holder = holders[static_cast<int>((first + left) % holders.size())];
+        !lines.is_suspect(holder))
+      return holder;
+  }
+  return kNoNode;
+}
+
+std::optional<Calls::Finished> CopyCall::next_within(int64_t wait_ms) {
+  if (calls_) return calls_->next_within(wait_ms);
+  if (auto own = std::exchange(own_answer_, std::nullopt))
+    return Calls::Finished{table_.client().host()->self, {.body = *std::move(own)}};
+  std::optional<Reply> reply = direct_ ? direct_->next_within(wait_ms) : std::nullopt;
+  return reply ? std::optional(Calls::Finished{reply->from.node, *std::move(reply)}) : std::nullopt;
 }
 
 void CopyCall::start_waiting(int64_t hedge_ms) {
   started_ms_ = last_rebuilding_ms_ = last_readable_ms_ = steady_ms();
   for (auto& [holder, since_ms] : asked_ms_) since_ms = started_ms_;
-  next_try_ms_ = started_ms_ + (asked_ms_.empty() ? 0 : hedge_ms);
+  next_try_ms_ = started_ms_ + (asked_ms_.empty() ? 0
+                                : direct_         ? table_.client().lines()->hedge_ms()
+                                                  : hedge_ms);
   overdue_ms_ = started_ms_ + std::max(hedge_ms, kLeastOverdueMs);
 }
 
 bool CopyCall::poll(const Accept& accept, int64_t wait_ms) {
-  if (only_holder_ != kNoNode) {
-    Calls::Finished finished = calls_.next_success();
+  if (only_holder_ != kNoNode && calls_) {
+    Calls::Finished finished = calls_->next_success();
     accept(finished.reply.body);
     return true;
   }
-  if (auto finished = calls_.next_within(std::clamp<int64_t>(next_try_ms_ - steady_ms(), 0, wait_ms))) {
+  if (auto finished = next_within(std::clamp<int64_t>(next_try_ms_ - steady_ms(), 0, wait_ms))) {
     if (take(*finished, accept)) return true;
     ask_another();
   } else if (steady_ms() < next_try_ms_) {
     return false;
-  } else if (!ask_another()) {
+  } else if (!ask_another() && (asked_ms_.empty() || steady_ms() - started_ms_ >= kLocateEveryMs)) {
     look_for_copies();
   }
   next_try_ms_ = steady_ms() + kLocateEveryMs;
@@ -77,7 +105,7 @@ void CopyCall::concede() {
 }
 
 void CopyCall::ask(NodeId holder) {
-  const auto aim = [view = table_.range(range_)](auto& read) {
+  const auto aim = [&view = table_.range(range_)](auto& read) {
     *read.mutable_name() = view.segment();
     read.set_digest(view.totals().digest());
   };
@@ -90,7 +118,11 @@ void CopyCall::ask(NodeId holder) {
   if (!asked_ms_.empty() && request_.has_read_blocks())
     request_.mutable_read_blocks()->set_max_bytes(std::min(request_.read_blocks().max_bytes(), kHedgeBytes));
   asked_ms_[holder] = steady_ms();
-  calls_.start(holder, holder, request_, {.timeout_ms = kReplyTimeoutMs});
+  if (calls_) return calls_->start(holder, holder, request_, {.timeout_ms = kReplyTimeoutMs});
+  // If it needs the disk, it goes by the socket like any other, so that a disk which hangs can be hedged.
+  const HostNode& host = *table_.client().host();
+  if (holder == host.self) own_answer_ = host.read_cached(request_.read_blocks());
+  if (direct_ && !own_answer_) direct_->start(holder, request_.SerializeAsString());
 }
 
 bool CopyCall::ask_another() {

@@ -3,11 +3,13 @@
 #include <set>
 
 #include "client/open_table.h"
+#include "net/direct_lines.h"
 
 namespace prefixsort {
 
 // A `read_blocks` or `read_parts` that any copy of a range may answer. It goes to the quickest copy known,
 // and to another as well if that one is slow or fails. If none is left, it waits for a rebuilt one.
+// Inside a node, a look-up reads that node's own copy, or else asks either holder on a direct line.
 class CopyCall {
  public:
   static constexpr int64_t kLeastHedgeMs = 50;
@@ -29,6 +31,8 @@ class CopyCall {
  private:
   void ask(NodeId holder);
   bool ask_another();
+  NodeId choose_for_lookup();
+  std::optional<Calls::Finished> next_within(int64_t wait_ms);
   bool take(Calls::Finished& finished, const Accept& accept);
   void note_failure(NodeId holder, const Error& error);
   void look_for_copies();
@@ -37,7 +41,9 @@ class CopyCall {
   size_t range_;
   pb::Request request_;
   NodeId only_holder_;
-  Calls calls_;
+  std::optional<Calls> calls_;
+  std::optional<DirectCalls> direct_;  // in their place
+  std::optional<std::string> own_answer_;
   std::map<NodeId, int64_t> asked_ms_;  // the calls in flight, and since when they are waited for
   std::set<NodeId> failed_;             // since the range was last located
   int64_t started_ms_ = 0;

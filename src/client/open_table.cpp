@@ -8,8 +8,7 @@ namespace {
 constexpr int64_t kLocatePatienceMs = 1'500;
 
 pb::TableView open(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
-                   std::optional<uint64_t> part) {
-  VersionName::parse(name);
+                   std::optional<uint64_t> part, const AskOptions& options) {
   pb::Request request;
   request.mutable_open_table()->set_name(name);
   if (part) request.mutable_open_table()->set_part(*part);
@@ -18,7 +17,7 @@ pb::TableView open(ClusterClient& client, const std::string& name, const std::op
     message.set_from(bounds->from);
     if (bounds->to) message.set_to(std::max(bounds->from, *bounds->to));
   }
-  return client.ask<pb::TableView>(request);
+  return client.ask<pb::TableView>(request, options);
 }
 
 pb::Locate identify(const OpenTable& table, size_t range) {
@@ -31,12 +30,19 @@ pb::Locate identify(const OpenTable& table, size_t range) {
 }  // namespace
 
 OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
-                     std::optional<uint64_t> part, ReadWatcher watcher)
+                     std::optional<uint64_t> part, ReadWatcher watcher, Purpose purpose)
     : client_(client), watcher_(std::move(watcher)) {
+  VersionName::parse(name);
+  const AskOptions options{.takes_stand_in = purpose == Purpose::kRead && bounds};
+  // A download is worth a call, and would push other tables' groups out.
+  if (options.takes_stand_in && client.views() != nullptr && (!bounds->from.empty() || bounds->to) && !part) {
+    view_ = client.views()->open(name, *bounds).value_or(SharedView());
+    if (view_.head) pin_.emplace(client_, summary().job(), Pin::Use::kRead);
+  }
   // A takedown that is lifted before its keys have been fetched may have given way to another.
-  while (!taken_down_) {
+  while (!view_.taken_down) {
     try {
-      take_view(open(client, name, bounds, part));
+      take_view(open(client, name, bounds, part, options), options);
     } catch (const Error& error) {
       if (error.fault() != Fault::kConflict) throw;
     }
@@ -45,18 +51,19 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
 
 OpenTable::OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watcher)
     : client_(client), watcher_(std::move(watcher)) {
-  take_view(std::move(view));
+  take_view(std::move(view), {});
 }
 
-void OpenTable::take_view(pb::TableView view) {
-  view_ = std::move(view);
-  pin_.emplace(client_, view_.summary().job(), Pin::Use::kRead);
-  taken_down_ = share_taken_down(client_, view_.taken_down());
+void OpenTable::take_view(pb::TableView view, const AskOptions& options) {
+  view_ = {std::make_shared<const pb::TableView>(std::move(view))};
+  for (const pb::RangeView& range : view_.head->ranges()) view_.ranges.push_back(&range);
+  pin_.emplace(client_, summary().job(), Pin::Use::kRead);
+  view_.taken_down = share_taken_down(client_, taken_down_offer(), options);
 }
 
-pb::RangeView OpenTable::range(size_t range) const {
+const pb::RangeView& OpenTable::range(size_t range) const {
   const std::lock_guard lock(mutex_);
-  return view_.ranges(static_cast<int>(range));
+  return *view_.ranges[range];
 }
 
 OrdinalSpan OpenTable::whole(size_t range) const { return {range, 0, this->range(range).totals().keys()}; }
@@ -77,7 +84,7 @@ std::string OpenTable::describe(size_t range) const {
 
 void OpenTable::note_step(size_t range, bool needs_segment) const {
   if (!watcher_) return;
-  const pb::RangeView view = this->range(range);
+  const pb::RangeView& view = this->range(range);
   if (view.unreadable()) return watcher_(ReadStep::kAwaitLostRange);
   watcher_(needs_segment && view.holders().empty() ? ReadStep::kAwaitRebuild : ReadStep::kGoOn);
 }
@@ -93,12 +100,10 @@ bool OpenTable::locate(size_t range) {
     fail(error.fault(), "cannot go on reading {}: {}", describe(range), error.what());
   }
   const std::lock_guard lock(mutex_);
-  pb::RangeView& view = *view_.mutable_ranges(static_cast<int>(range));
-  *view.mutable_segment() = found.segment();
-  *view.mutable_holders() = found.holders();
-  *view.mutable_recovery_holders() = found.recovery_holders();
-  view.set_unreadable(found.unreadable());
-  view.set_at_risk(found.at_risk());
+  if (found.SerializeAsString() == view_.ranges[range]->SerializeAsString()) return true;
+  const auto kept = std::make_shared<const pb::RangeView>(std::move(found));
+  view_.ranges[range] = kept.get();
+  view_.owners.push_back(kept);
   return true;
 }
 

@@ -7,7 +7,7 @@
 #include "client/cluster_client.h"
 #include "client/key_bounds.h"
 #include "client/read_models.h"
-#include "client/taken_down.h"
+#include "client/view_cache.h"
 
 namespace prefixsort {
 
@@ -28,23 +28,24 @@ using ReadWatcher = std::function<void(ReadStep)>;
 class OpenTable {
  public:
   // Opens the ranges that overlap the bounds and have the part. Without bounds, it also lists the spread
-  // copy.
+  // copy. If only keys will be read, the summary may lack how safe they are, and no leader is needed.
+  enum class Purpose : uint8_t { kInspect, kRead };
   OpenTable(ClusterClient& client, const std::string& name,
             const std::optional<KeyBounds>& bounds = KeyBounds{}, std::optional<uint64_t> part = std::nullopt,
-            ReadWatcher watcher = {});
+            ReadWatcher watcher = {}, Purpose purpose = Purpose::kRead);
   // Some ranges of a version that another client has opened.
   OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watcher = {});
 
   ClusterClient& client() const { return client_; }
-  const pb::TableSummary& summary() const { return view_.summary(); }
-  const pb::Layout& layout() const { return view_.layout(); }
-  const auto& spread_copy() const { return view_.spread_copy(); }
+  const pb::TableSummary& summary() const { return view_.head->summary(); }
+  const pb::Layout& layout() const { return view_.head->layout(); }
+  const auto& spread_copy() const { return view_.head->spread_copy(); }
   // As of its opening.
-  const HiddenKeys& taken_down() const { return taken_down_->keys; }
-  const pb::Hiding& taken_down_message() const { return taken_down_->message; }
-  const pb::Hiding& taken_down_offer() const { return view_.taken_down(); }  // only names a long list
-  size_t ranges() const { return static_cast<size_t>(view_.ranges_size()); }
-  pb::RangeView range(size_t range) const;
+  const HiddenKeys& taken_down() const { return view_.taken_down->keys; }
+  const pb::Hiding& taken_down_message() const { return view_.taken_down->message; }
+  const pb::Hiding& taken_down_offer() const { return view_.head->taken_down(); }  // only names a long list
+  size_t ranges() const { return view_.ranges.size(); }
+  const pb::RangeView& range(size_t range) const;  // stays valid, but `locate` may replace it
   OrdinalSpan whole(size_t range) const;
   std::vector<OrdinalSpan> everything() const;
   std::string describe(size_t range) const;  // "parts 3 to 5 of table urls"
@@ -69,21 +70,20 @@ class OpenTable {
   std::mutex& cutting() { return cutting_; }
 
  private:
-  void take_view(pb::TableView view);
+  void take_view(pb::TableView view, const AskOptions& options);
 
   ClusterClient& client_;
   ReadWatcher watcher_;
   ReadModels models_{client_.read_budget().models};
   mutable std::mutex mutex_;
   std::mutex cutting_;
-  pb::TableView view_;
+  SharedView view_;
   struct Delay {
     double last = 0;
     double lasting = 0;
   };
   std::map<NodeId, Delay> delays_;
   std::optional<Pin> pin_;
-  std::shared_ptr<const TakenDown> taken_down_;
 };
 
 }  // namespace prefixsort

@@ -5,7 +5,7 @@
 namespace prefixsort {
 
 BatchCursor::BatchCursor(const OpenTable& table, bool as_stored) {
-  if (!as_stored && !table.taken_down().empty()) taken_down_.emplace(table.taken_down());
+  if (!as_stored && !table.taken_down().empty()) hidden_keys_ = &table.taken_down();
 }
 
 bool BatchCursor::load(BlockStream& stream) {
@@ -17,6 +17,7 @@ bool BatchCursor::load(BlockStream& stream) {
   const std::optional<std::string>& to = stream.bounds().to;
   to_ = to && batch_.may_pass_bound ? &*to : nullptr;
   before_from_ = true;
+  if (hidden_keys_ != nullptr && !taken_down_) taken_down_.emplace(*hidden_keys_, stream.bounds().from);
   return true;
 }
 

@@ -21,6 +21,7 @@ class BatchCursor {
   const Totals& hidden() const { return hidden_; }             // what it has left out so far
 
  private:
+  const HiddenKeys* hidden_keys_ = nullptr;
   std::optional<HiddenKeyMatcher> taken_down_;
   Batch batch_;
   std::optional<PageCursor> page_;

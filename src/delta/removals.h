@@ -44,6 +44,15 @@ class KeyMatcher {
 struct HiddenKeyMatcher : KeyMatcher<KeyList::Cursor> {
   explicit HiddenKeyMatcher(const HiddenKeys& hidden)
       : KeyMatcher(KeyList::Cursor(hidden.keys), KeyList::Cursor(hidden.prefixes)) {}
+  // For keys from this one on. No prefix may start another, so only the last one before it can matter.
+  HiddenKeyMatcher(const HiddenKeys& hidden, std::string_view from)
+      : KeyMatcher(near(hidden.keys, from), near(hidden.prefixes, from)) {}
+
+ private:
+  static KeyList::Cursor near(const KeyList& list, std::string_view from) {
+    return {list,
+            std::max<size_t>(list.count_while([&](std::string_view key) { return key < from; }), 1) - 1};
+  }
 };
 
 // Hashes let a listed key that is found in several places count once. They cost sorting bytes: 4 KB a node.

@@ -8,7 +8,9 @@
 
 #include "base/clock.h"
 #include "base/disk_call.h"
+#include "client/view_cache.h"
 #include "http/http_error.h"
+#include "net/direct_lines.h"
 
 namespace prefixsort {
 namespace {
@@ -36,9 +38,9 @@ bool is_token(const std::string& shown, const std::vector<std::string>& tokens) 
 
 }  // namespace
 
-Gateway::Gateway(const ClusterFile& cluster, NodeId self)
-    : self_(self),
-      scratch_(cluster.nodes.at(self).dir),
+Gateway::Gateway(const ClusterFile& cluster, HostNode host)
+    : host_(std::move(host)),
+      scratch_(cluster.nodes.at(host_.self).dir),
       agreed_(*cluster.agreed),
       max_connections_(std::min(cluster.memory_bytes / kNodeBytesPerConnection, kMostConnections)),
       turns_(turns_of(cluster)),
@@ -74,15 +76,23 @@ std::shared_ptr<ClusterClient> Gateway::client() {
   last_used_ms_ = steady_ms();
   const auto cluster = agreed_.cluster();
   if (!client_ || (cluster != clients_cluster_ && *cluster != *clients_cluster_))
-    client_ = std::make_shared<ClusterClient>(*cluster, read_budget_);
+    client_ = std::make_shared<ClusterClient>(*cluster, read_budget_, &host_);
   clients_cluster_ = cluster;
   return client_;
 }
 
-bool Gateway::drop_idle_client() {
-  const std::lock_guard lock(mutex_);
+bool Gateway::tidy() {
+  constexpr int64_t kGapMs = 900;
+  std::unique_lock lock(mutex_);
   if (client_.use_count() == 1 && steady_ms() - last_used_ms_ > kIdleClientMs) client_.reset();
-  return !client_;
+  const std::shared_ptr<ClusterClient> client = client_;
+  lock.unlock();
+  if (client && steady_ms() >= next_tidying_ms_) {
+    next_tidying_ms_ = steady_ms() + kGapMs;
+    client->views()->tidy();
+    client->lines()->tidy();
+  }
+  return !client;
 }
 
 Gateway::Slot Gateway::take_turn() {

@@ -13,10 +13,10 @@ namespace prefixsort {
 // and limits on the transfers of keys and their memory. Thread-safe.
 class Gateway {
  public:
-  Gateway(const ClusterFile& cluster, NodeId self);
+  Gateway(const ClusterFile& cluster, HostNode host);
 
   const Path& scratch() const { return scratch_; }
-  NodeId self() const { return self_; }
+  NodeId self() const { return host_.self; }
   size_t max_connections() const { return max_connections_; }
   LookupStatistics& lookups() { return lookups_; }
 
@@ -27,8 +27,8 @@ class Gateway {
   bool await_current_tokens() const;
 
   std::shared_ptr<ClusterClient> client();
-  // True once there is no client left.
-  bool drop_idle_client();
+  // Drops what has gone unused. True once there is no client left.
+  bool tidy();
 
   // A request that has no turn holds only a few copies of its text, for every connection may have one. What
   // it makes of that text, such as lists, keys and compiled filters, waits for the turn and ends with it.
@@ -68,7 +68,7 @@ class Gateway {
     size_t free_;
   };
 
-  NodeId self_;
+  const HostNode host_;
   Path scratch_;
   const AgreedConfig& agreed_;
   std::shared_ptr<ReadBudget> read_budget_ = std::make_shared<ReadBudget>();
@@ -87,6 +87,7 @@ class Gateway {
   std::shared_ptr<ClusterClient> client_;
   std::shared_ptr<const ClusterFile> clients_cluster_;
   int64_t last_used_ms_ = 0;
+  int64_t next_tidying_ms_ = 0;
 };
 
 }  // namespace prefixsort

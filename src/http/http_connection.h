@@ -6,16 +6,11 @@
 #include <optional>
 #include <string>
 
-#include "catalog/config/cluster_file.h"
 #include "http/answer_spool.h"
+#include "http/client_socket.h"
 #include "http/request_head.h"
 
 namespace prefixsort {
-
-struct TlsCertificate;
-using TlsContext = std::shared_ptr<TlsCertificate>;
-// The cluster's certificate, or nothing if the cluster has no TLS.
-TlsContext load_tls_context(const ClusterFile& cluster);
 
 struct ResponseHead {
   unsigned status = 200;

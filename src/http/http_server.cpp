@@ -80,11 +80,11 @@ class Session {
 
 class HttpServer::Listener {
  public:
-  Listener(const ClusterFile& cluster, NodeId self)
-      : gateway_(cluster, self), tls_({cluster.certificate_file(), cluster.key_file()}, [cluster] {
+  Listener(const ClusterFile& cluster, const HostNode& host)
+      : gateway_(cluster, host), tls_({cluster.certificate_file(), cluster.key_file()}, [cluster] {
           return load_tls_context(cluster);
         }) {
-    listen_on(socket_, cluster.nodes.at(self).http_address);
+    listen_on(socket_, cluster.nodes.at(host.self).http_address);
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferSeconds,
                  sizeof kDeferSeconds);
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -99,7 +99,7 @@ class HttpServer::Listener {
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "http");
     while (!stop.stop_requested()) {
-      const bool is_quiet = sessions_.empty() && gateway_.drop_idle_client();
+      const bool is_quiet = gateway_.tidy() && sessions_.empty();
       pollfd waiting{socket_.native_handle(), POLLIN, 0};
       const bool has_caller = ::poll(&waiting, 1, is_quiet ? -1 : kTidyEveryMs) > 0;
       sessions_.remove_if([](const Session& session) { return session.has_ended(); });
@@ -128,7 +128,7 @@ class HttpServer::Listener {
   }
 
   Gateway gateway_;
-  Reloading<TlsCertificate> tls_;
+  Reloading<SSL_CTX> tls_;
   boost::asio::io_context io_{1};
   Socket socket_{io_};
   // While it is set, connections are not kept alive, so that callers in the queue get their turn.
@@ -137,8 +137,9 @@ class HttpServer::Listener {
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(const ClusterFile& cluster, NodeId self) {
-  if (!cluster.nodes.at(self).http_address.empty()) listener_ = std::make_unique<Listener>(cluster, self);
+HttpServer::HttpServer(const ClusterFile& cluster, const HostNode& host) {
+  if (!cluster.nodes.at(host.self).http_address.empty())
+    listener_ = std::make_unique<Listener>(cluster, host);
 }
 
 HttpServer::~HttpServer() = default;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "catalog/config/cluster_file.h"
+#include "client/host_node.h"
 
 namespace prefixsort {
 
@@ -12,7 +13,7 @@ class HttpServer {
  public:
   // Does nothing if the node has no `http_address`, and throws if that is taken. The file must be an agreed
   // one.
-  HttpServer(const ClusterFile& cluster, NodeId self);
+  HttpServer(const ClusterFile& cluster, const HostNode& host);
   ~HttpServer();  // breaks off open requests
 
  private:

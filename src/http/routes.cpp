@@ -75,9 +75,10 @@ void route(Gateway& gateway, HttpConnection& connection, const Target& target, G
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
-  for (const auto routes : {job_routes, append_routes, table_routes, version_routes, takedown_routes,
-                            output_root_routes, cdx_routes, cluster_routes}) {
-    for (const Route& route : routes()) {
+  static const std::array all = {table_routes(),   cdx_routes(),      job_routes(),         append_routes(),
+                                 version_routes(), takedown_routes(), output_root_routes(), cluster_routes()};
+  for (const std::vector<Route>& routes : all) {
+    for (const Route& route : routes) {
       auto names = target.match(route.path);
       if (!names) continue;
       allowed.push_back(route.method == "GET" ? "GET, HEAD" : route.method);

@@ -12,7 +12,8 @@ void list(const ApiCall& call) {
 
 void list_parts(const ApiCall& call) {
   serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
-    OpenTable table(call.client, call.names[0], KeyBounds{}, std::nullopt, response.watcher());
+    OpenTable table(call.client, call.names[0], KeyBounds{}, std::nullopt, response.watcher(),
+                    OpenTable::Purpose::kInspect);
     response.start(table.summary(), {});
     write_parts_json(table, [&](std::string_view text) { response.write(text); });
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/error.h"
 #include "http/ascii.h"
@@ -15,6 +16,7 @@ constexpr int kMostParameters = 4096;
 // A plus is a space, as forms and most client libraries write it.
 std::string unescape(std::string_view text) {
   std::string plain;
+  plain.reserve(text.size());
   for (size_t at = 0; at < text.size(); ++at) {
     auto byte = static_cast<uint8_t>(text[at] == '+' ? ' ' : text[at]);
     if (byte == '%') {
@@ -79,13 +81,15 @@ std::string Target::value_of(std::string_view escaped) const {
 }
 
 std::optional<std::vector<std::string>> Target::match(std::string_view pattern) const {
-  const std::vector<std::string_view> wanted = split(pattern, '/');
-  if (wanted.size() != steps_.size()) return std::nullopt;
+  if (std::cmp_not_equal(std::ranges::count(pattern, '/') - (pattern == "/" ? 1 : 0), steps_.size()))
+    return std::nullopt;
   std::vector<std::string> stars;
-  for (size_t at = 0; at < wanted.size(); ++at) {
-    if (wanted[at] == "*") {
-      stars.push_back(steps_[at]);
-    } else if (wanted[at] != steps_[at]) {
+  for (const std::string& step : steps_) {
+    const std::string_view wanted = pattern.substr(1, pattern.find('/', 1) - 1);
+    pattern.remove_prefix(1 + wanted.size());
+    if (wanted == "*") {
+      stars.push_back(step);
+    } else if (wanted != step) {
       return std::nullopt;
     }
   }

@@ -40,7 +40,8 @@ Leader::Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term)
     : env_(std::move(host), term->lineage()), machine_(env_, std::move(term)), thread_([this] { run(); }) {}
 
 void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
-  if (!request.has_open_table()) return machine_.deliver(std::move(request), call);
+  if (!request.has_open_table() && !request.has_open_group())
+    return machine_.deliver(std::move(request), call);
   machine_.deliver_open(std::move(request), call);
   opening_.post([this] { machine_.open_tables(); });
 }

@@ -194,11 +194,9 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
     case pb::Request::kListTables:
       return answer([&] { return list_tables(context_, tables_); });
     case pb::Request::kOpenTable:
-      return answer([&] {
-        pb::TableView view = view_table(context_, tables_, request.open_table());
-        tables_.pin(view.summary().job());
-        return view;
-      });
+      return answer([&] { return open_table(request.open_table()); });
+    case pb::Request::kOpenGroup:
+      return answer([&] { return view_group(context_, tables_, request.open_group()); });
     case pb::Request::kPin:
       jobs_.hear_loader(request.pin(), call);
       return answer([&] { pin(request.pin()); });
@@ -256,6 +254,14 @@ pb::BaseFiles LeaderMachine::offer_base_files(const pb::JobSpec& spec) {
     tables_.pin(base);
   }
   return offer;
+}
+
+pb::TableView LeaderMachine::open_table(const pb::OpenTable& request) {
+  const std::optional<Stamp> stamp = context_.records.term().shown();
+  if (!stamp) fail(Fault::kStale, "a write to the catalogue is taking long");
+  const auto make = [&] { return view_table(context_, tables_, request); };
+  return request.has_held_outline() ? outlines_.get(request, *stamp, context_.host.steady_ms(), make)
+                                    : make();
 }
 
 void LeaderMachine::pin(uint64_t job) {

@@ -4,6 +4,7 @@
 
 #include "leader/jobs/job_queue.h"
 #include "leader/tables/takedowns.h"
+#include "leader/tables/version_view.h"
 
 namespace prefixsort {
 
@@ -20,7 +21,8 @@ class LeaderMachine {
   void hear(Peer peer);
   // If the call is dropped unanswered, as when the term ends, its client looks for the next leader.
   static std::shared_ptr<Incoming> guard(const std::shared_ptr<Incoming>& call);
-  // Takes an `open_table`, for the next `step` or `open_tables` to answer. Thread-safe, and does not block.
+  // Takes an `open_table` or `open_group`, for the next `step` or `open_tables` to answer. Thread-safe, and
+  // does not block.
   void deliver_open(pb::Request request, const std::shared_ptr<Incoming>& call);
   // Answers them on the caller's thread, without waiting for a write to the catalogue. A table that is
   // opened during a write is as it was before, which is right: nobody has been told of the change.
@@ -43,6 +45,7 @@ class LeaderMachine {
   void weigh_memory(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
   void dispatch(const pb::Request& request, const std::shared_ptr<Incoming>& call);
+  pb::TableView open_table(const pb::OpenTable& request);
   void pin(uint64_t job);
   pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
 
@@ -53,6 +56,7 @@ class LeaderMachine {
   TableManager tables_;
   JobQueue jobs_{context_, tables_};
   PieceSweeper pieces_;
+  Outlines outlines_;
   std::shared_ptr<const ClusterFile> cluster_;
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
   // Requests that wait for their term's proof, oldest first.

@@ -182,13 +182,21 @@ uint64_t Records::write(const Change& change, Charge charge) {
     if (is_takedown && (!values_.contains(key) || value.size() > values_.at(key).size()))
       takedown_bytes += value.size();
   }
+  bool is_visible = false;
+  bool replaces = false;  // nodes cache nothing of a table that is missing
+  for (const auto& [key, value] : change.values_) {
+    if (!key.starts_with("table/") && !key.starts_with("takedown/")) continue;
+    is_visible = true;
+    replaces |= key.starts_with("takedown/") || tables_.contains(key.substr(key.find('/') + 1));
+  }
   uint64_t etcd_bytes = 0;
   bool is_begun = false;
   state_mutex_.unlock();
   try {
     if (takedown_bytes > 0) term_->require_room(takedown_bytes);
     is_begun = true;
-    etcd_bytes = term_->write(change.values_, charge);
+    etcd_bytes = is_visible ? term_->write_visible(change.values_, charge, replaces)
+                            : term_->write(change.values_, charge);
   } catch (...) {
     state_mutex_.lock();
     in_doubt_ = in_doubt_ || is_begun;
@@ -196,6 +204,7 @@ uint64_t Records::write(const Change& change, Charge charge) {
   }
   state_mutex_.lock();
   amend(change);
+  if (is_visible) term_->settle();
   return etcd_bytes;
 }
 

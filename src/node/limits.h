@@ -43,6 +43,8 @@ struct Limits {
     replies_bytes = cluster.memory_bytes / 16;
     lets_ranges_wait = most_open_ranges(cluster.memory_bytes) > ranges_at_once;
     may_bypass_cache = sort_bytes / threads >= 64 << 20;
+    view_bytes = open_segment_bytes = spill_bytes / 8;
+    lookup_threads = static_cast<unsigned>(std::clamp<uint64_t>(cluster.memory_bytes >> 26, 1, 32));
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
 
@@ -71,6 +73,10 @@ struct Limits {
   size_t open_calls;         // for packets
   size_t page_bytes;         // of a reply to a reader
   uint64_t replies_bytes;    // that wait for clients' links
+  // Look-ups borrow up to so much of `spill_bytes`, while they come.
+  uint64_t view_bytes;
+  uint64_t open_segment_bytes;
+  unsigned lookup_threads;  // that wait for the disk
 };
 
 // How many heaps the allocator may keep. Memory that is freed in one is of no use in another, so each costs

@@ -39,8 +39,9 @@ void try_upkeep(const std::function<void()>& step) {
 // These may have long answers, and can be answered twice.
 bool is_read(const pb::Request& request) {
   return request.has_read_blocks() || request.has_read_parts() || request.has_read_keys() ||
-         request.has_open_table() || request.has_read_hidden() || request.has_locate_spread() ||
-         request.has_list_jobs() || request.has_list_tables() || request.has_get_status();
+         request.has_open_table() || request.has_open_group() || request.has_read_hidden() ||
+         request.has_locate_spread() || request.has_list_jobs() || request.has_list_tables() ||
+         request.has_get_status();
 }
 
 // Those on other machines that may be given copies.
@@ -110,7 +111,7 @@ void Node::run() {
   const std::vector<std::function<void()>> upkeep = {
       [&] { slices_.close_idle(); },         [&] { uploads_.sweep(); },   [&] { check_kept_hashes(); },
       [&] { context_.accounts.save_all(); }, [&] { give_back_memory(); }, [&] { compactor.step(); },
-      [&] { context_.lists.sweep(); }};
+      [&] { context_.lists.sweep(); },       [&] { lookups_.sweep(); }};
   repeat(1s, [&] { std::ranges::for_each(upkeep, try_upkeep); });
 }
 
@@ -217,9 +218,9 @@ void Node::serve(Call call, const std::shared_ptr<pb::Request>& request) {
     if (!call) return;
     if (!call->charge.bookkeeping) context_.accounts.open(call->charge.job);
     const auto route = [this, request](const Call& asking) {
-      if (!route_peer_request(asking, request) && !route_command(asking, request) &&
-          !route_file_command(asking, request) && !route_attempt_command(asking, request) &&
-          !route_client_request(asking, request)) {
+      if (!lookups_.route(asking, request) && !route_peer_request(asking, request) &&
+          !route_command(asking, request) && !route_file_command(asking, request) &&
+          !route_attempt_command(asking, request) && !route_client_request(asking, request)) {
         membership_.deliver(is_read(*request) ? *request : std::move(*request), asking);
       }
     };
@@ -496,11 +497,6 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       return true;
     case pb::Request::kShowLoader:
       answer(call, [&] { loaders_.hear(request->show_loader(), *call); });
-      return true;
-    case pb::Request::kReadBlocks:
-      answer_on(reads_, call, [=, this] {
-        return read_blocks(context_, within_room(request->read_blocks(), context_.reply_room, *call));
-      });
       return true;
     case pb::Request::kReadParts:
       answer_on(files_, call, [=, this] { return read_parts(context_, request->read_parts()); });

@@ -6,6 +6,7 @@
 #include "node/membership.h"
 #include "node/origin/slice_server.h"
 #include "node/serving/exporter.h"
+#include "node/serving/lookup_service.h"
 #include "node/token_gate.h"
 #include "node/uploads/backlog.h"
 #include "node/uploads/loader_witness.h"
@@ -21,6 +22,7 @@ class Node {
   [[noreturn]] void run();
   // If this node leads, lets another take over. Call it only before the process ends.
   void hand_over() { membership_.hand_over(); }
+  HostNode host() { return lookups_.host(); }
   Peer self() const { return context_.self; }
   std::shared_ptr<const ClusterFile> cluster() const { return context_.cluster.get(); }
 
@@ -62,6 +64,7 @@ class Node {
   LoaderWitness loaders_;
   Backlog backlog_{context_.name};
   Exporter exporter_{context_};
+  LookupService lookups_{context_, catalog_, [this] { return membership_.leader(); }};
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
   int64_t next_hashes_check_ms_ = 0;
@@ -78,8 +81,7 @@ class Node {
   Workers serving_{context_.limits.serving_threads, kJobNiceness, Rank::kServing};
   Workers syncing_{3, 0, Rank::kSyncing};  // needs the plan to unpack a recovery file
   Workers files_{context_.limits.serving_threads, 0, Rank::kFiles};
-  Workers reads_{context_.limits.serving_threads};  // so that no look-up queues behind an upload
-  Workers planning_{kJobsAtOnce};                   // waits for its parent's plan
+  Workers planning_{kJobsAtOnce};  // waits for its parent's plan
   Workers records_{1};
   Workers configuring_{1};
   Workers sorting_{1, kJobNiceness};  // ends first, since the end of a sort posts work to the others

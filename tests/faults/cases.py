@@ -8,6 +8,7 @@ from . import (
     cuts,
     degraded,
     later,
+    leased,
     listed,
     missing,
     modelled,
@@ -41,6 +42,6 @@ CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained
 CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
 SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES | unsynced.CASES
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
-SCENARIOS |= modelled.CASES | appended.CASES
-CLUSTERS |= modelled.CLUSTERS
+SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES
+CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

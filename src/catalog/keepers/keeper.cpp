@@ -32,7 +32,8 @@ Keeper::Keeper(Path folder, NodeId self, Path gap_file, Path sequence_file)
       gap_file_(std::move(gap_file)),
       sequence_file_(std::move(sequence_file)),
       first_incarnation_(random_incarnation()),
-      watch_(self, boot_ms()) {}
+      watch_(self, boot_ms()),
+      grants_(boot_ms()) {}
 
 keeper::Answer Keeper::serve(const keeper::Request& request) {
   const std::scoped_lock lock(mutex_);
@@ -51,11 +52,12 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   answer.set_founding(founding_);
   answer.set_has_foreign_gap(!gap_file_.empty() && last_gap_epoch() != noted_gap_);
   watch_.follow(founding_, stamp(), parse_config(answer.config()), boot_ms());
-  if (answer.accepted() && request.has_append()) answer.clear_config();  // the leader has it
   const KeeperWatch::State watch = watch_.state(boot_ms());
   answer.set_incarnation(first_incarnation_ + watch.spell);
   if (standing_ != keeper::SOUND) verified_.reset();
   answer.set_verified(watch.is_unbroken && verified_ == answer.incarnation());
+  grants_.follow(request, watch.spell, answer, boot_ms());
+  if (answer.accepted() && request.has_append()) answer.clear_config();  // the leader has it
   if (watch.heard > stamp()) set_stamp(answer.mutable_heard(), watch.heard);
   answer.set_accepts_loss(accepts_loss_ && !lost_.empty());
   answer.mutable_lost()->Assign(lost_.begin(), lost_.end());
@@ -67,6 +69,12 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   constexpr uint64_t kAmpleBytes = uint64_t{16} << 30;
   answer.set_room_bytes(std::min(reserve_.room(reserve_bytes), kAmpleBytes));
   return answer;
+}
+
+KeeperSnapshot Keeper::snapshot(const RecordLog::Wanted& wanted) {
+  const std::scoped_lock lock(mutex_);
+  if (!log_ || standing_ != keeper::SOUND) fail(Fault::kUnreachable, "this keeper has not caught up");
+  return {log_->records(wanted), brief_config(log_->config()), grants_.visible(), stamp()};
 }
 
 uint64_t Keeper::scrub() {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "catalog/keepers/keeper_watch.h"
+#include "catalog/keepers/read_lease.h"
 #include "catalog/keepers/record_log.h"
 #include "catalog/reserve.h"
 
@@ -29,6 +30,9 @@ class Keeper {
   bool join(Founding founding);
   Founding founding() const { return founding_; }  // never waits for the disk
   KeeperWatch& watch() { return watch_; }
+  LeaseGrants& grants() { return grants_; }
+  // Thread-safe.
+  KeeperSnapshot snapshot(const RecordLog::Wanted& wanted);
 
  private:
   void load();
@@ -61,6 +65,7 @@ class Keeper {
   keeper::Standing standing_ = keeper::EMPTY;
   const uint64_t first_incarnation_;
   KeeperWatch watch_;
+  LeaseGrants grants_;
   std::optional<uint64_t> verified_;  // the incarnation that a leader found level
   NodeSet lost_;                      // forgotten once a leader serves
   bool accepts_loss_ = false;         // of writes that only those had

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/boot_clock.h"
 #include "catalog/keepers/descent.h"
 #include "catalog/keepers/keeper_watch.h"
 
@@ -38,7 +39,7 @@ KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& leas
       epoch_(start.head.epoch),
       founding_(start.config.founding()),
       head_(start.previous) {
-  add(start.head, start.changes, {});
+  add(start.head, start.changes, {}, true);
   set_config(start.config);
 }
 
@@ -82,8 +83,9 @@ KeeperHealth KeeperFeed::await_health() {
           followers_where(&Follower::failed)};
 }
 
-void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge) {
+void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge, bool is_visible) {
   const auto request = std::make_shared<keeper::Request>(new_request());
+  request->mutable_append()->set_is_visible(is_visible);
   keeper::Entry* entry = request->mutable_append()->mutable_entry();
   set_stamp(entry->mutable_stamp(), stamp);
   for (const auto& [key, value] : changes) add_change(entry, key, value);
@@ -98,6 +100,7 @@ void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge) {
   recent_bytes_ += recent_.back().size_bytes;
   head_ = stamp;
   charge_ = charge;
+  unsettled_writes_ += is_visible ? 1 : 0;
   changed_.notify_all();
 }
 
@@ -108,6 +111,8 @@ void KeeperFeed::await_quorum() {
     if (!lease_.holds()) fail(Fault::kStale, "the term ended before a quorum of the keepers had the write");
     changed_.wait_for(lock, kLeaseCheckGap);
   }
+  durable_ = head_;
+  if (unsettled_writes_ == 0) settled_ = durable_.sequence;
   const auto is_awaited = [&](const Follower& follower) { return follower.answers && !is_level(follower); };
   changed_.wait_for(lock, charge_.bookkeeping ? kBookkeepingGrace : kGrace,
                     [&] { return followers_where(is_awaited).empty(); });
@@ -140,6 +145,31 @@ void KeeperFeed::await_watchers(Stamp write, const keeper::Config& config) {
     lock.lock();
   }
   known_ = std::max(known_, write);
+}
+
+void KeeperFeed::recall_leases(Stamp write) {
+  constexpr int64_t kRepeatAfterMs = 1000;
+  keeper::Request recall;
+  set_stamp(recall.mutable_poll()->mutable_recall(), write);
+  std::unique_lock lock(mutex_);
+  lessees_.expire(boot_ms());
+  Lessees left = lessees_;
+  lock.unlock();
+  for (bool is_first = true; const int64_t wait_ms = left.expire(boot_ms()); is_first = false) {
+    if (!lease_.holds()) fail(Fault::kStale, "the term ended before all readers knew of the write");
+    if (!is_first) std::this_thread::sleep_for(kWatchersGap);
+    left.release(group_.ask_all(
+        left.nodes(), recall, [](const KeeperAnswers&) { return false; }, std::min(wait_ms, kRepeatAfterMs)));
+  }
+}
+
+void KeeperFeed::settle(bool is_last) {
+  const std::scoped_lock lock(mutex_);
+  invariant(unsettled_writes_ > 0, "a write is settled once");
+  if (--unsettled_writes_ == 0) settled_ = durable_.sequence;
+  if (!is_last) return;
+  ++room_checks_;
+  changed_.notify_all();
 }
 
 void KeeperFeed::require_room(uint64_t bytes) {
@@ -259,6 +289,7 @@ keeper::Request KeeperFeed::new_request() const {
   keeper::Request request;
   request.set_epoch(epoch_);
   request.set_founding(founding_);
+  request.set_settled(settled_);
   return request;
 }
 
@@ -281,6 +312,7 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   Follower& follower = followers_.at(keeper);
   follower.stamp =
       answer.standing() == keeper::SOUND && is_ours ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
+  lessees_.add(answer, group_.nodes(), boot_ms());
   follower.answers = true;
   follower.incarnation = answer.incarnation();
   follower.verified = answer.verified();

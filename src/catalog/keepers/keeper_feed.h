@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "catalog/keepers/read_lease.h"
 #include "catalog/keepers/recovery.h"
 
 namespace prefixsort {
@@ -14,12 +15,18 @@ class KeeperFeed {
   KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, const Recovered& start);
   ~KeeperFeed();  // ends the lease
 
-  // Passes on the write that etcd has just ordered.
-  void add(Stamp stamp, const RecordMap& changes, Charge charge);
+  // Passes on the write that etcd has just ordered. If it is visible to readers, `settle` must follow.
+  void add(Stamp stamp, const RecordMap& changes, Charge charge, bool is_visible);
   // Returns once a quorum has synced the last write. Throws kStale.
   void await_quorum();
   // Returns once no snapshot of one keeper could hide this write, which a quorum has. Throws kStale.
   void await_watchers(Stamp write, const keeper::Config& config);
+  // Returns once no read lease can hide this write, which a quorum has. Throws kStale.
+  void recall_leases(Stamp write);
+  // The keepers learn of it with the next call, which is made at once if it `is_last` for now.
+  void settle(bool is_last);
+  // The last write that a quorum has, before any that has yet to be settled.
+  Stamp settled() const { return {epoch_, settled_}; }
   // Asks the keepers afresh, and throws kDisk if too few have room for a write of this size.
   void require_room(uint64_t bytes);
   // Makes this the config of the writes to come.
@@ -70,6 +77,10 @@ class KeeperFeed {
   std::mutex mutex_;
   std::condition_variable changed_;
   Stamp head_;
+  std::atomic<uint64_t> settled_ = 0;  // a sequence number
+  int unsettled_writes_ = 0;
+  Stamp durable_;  // the last write that `await_quorum` has passed
+  Lessees lessees_;
   Charge charge_;  // of the last write, until that is confirmed
   std::deque<Write> recent_;
   size_t recent_bytes_ = 0;

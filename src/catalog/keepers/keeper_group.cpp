@@ -5,7 +5,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr int64_t kAskAllMs = 3000;
 // A poll takes the spare connection only once an earlier one is overdue. See net/spare_lane.h.
 constexpr int64_t kPollMs = 750;
 constexpr int kPolls = 3;
@@ -43,10 +42,10 @@ keeper::Answer KeeperGroup::ask(NodeId keeper, const keeper::Request& request, C
 }
 
 KeeperAnswers KeeperGroup::ask_all(const NodeSet& keepers, const keeper::Request& request,
-                                   const Enough& enough) const {
+                                   const Enough& enough, int64_t timeout_ms) const {
   const auto round = std::make_shared<Round>(keepers.size());
   for (const NodeId keeper : keepers) send(keeper, request.SerializeAsString(), {}, round);
-  wait(*round, kAskAllMs, enough);
+  wait(*round, timeout_ms, enough);
   const std::scoped_lock lock(round->mutex);
   if (!round->disk_failure.empty() && !enough(round->answers))
     fail(Fault::kDisk, "too few of the catalogue's keepers can write: {}", round->disk_failure);
@@ -85,7 +84,8 @@ void KeeperGroup::send(NodeId keeper, std::string request, Charge charge,
 void KeeperGroup::wait(Round& round, int64_t timeout_ms, const Enough& enough) const {
   int64_t deadline_ms = steady_ms() + timeout_ms;
   std::unique_lock lock(round.mutex);
-  while (round.open_calls > 0 && lease_.holds() && steady_ms() < deadline_ms) {
+  while (round.open_calls > 0 && steady_ms() < deadline_ms) {
+    if (lease_ != nullptr ? !lease_->holds() : enough(round.answers)) return;
     if (enough(round.answers)) deadline_ms = std::min(deadline_ms, steady_ms() + kGraceMs);
     round.changed.wait_for(lock, kLeaseCheckGap);
   }

@@ -11,16 +11,20 @@ class KeeperGroup {
  public:
   using Enough = std::function<bool(const KeeperAnswers&)>;
 
-  KeeperGroup(const Catalog::Options& options, const Lease& lease) : options_(options), lease_(lease) {}
+  KeeperGroup(const Catalog::Options& options, const Lease& lease) : options_(options), lease_(&lease) {}
+  // For a node that does not lead. It waits for no more answers than are enough.
+  explicit KeeperGroup(const Catalog::Options& options) : options_(options) {}
 
   std::string name(NodeId keeper) const;
-  bool is_in_file(NodeId keeper) const { return keeper < options_.cluster()->nodes.size(); }
+  bool is_in_file(NodeId keeper) const { return keeper < nodes(); }
+  size_t nodes() const { return options_.cluster()->nodes.size(); }
   std::string own_name() const { return name(options_.self); }
   // Throws kUnreachable if no answer comes.
   keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {}) const;
   // Asks all at once. Returns when all have answered or failed, or soon after there are enough answers.
   // Throws kDisk if there are not, and a disk is to blame.
-  KeeperAnswers ask_all(const NodeSet& keepers, const keeper::Request& request, const Enough& enough) const;
+  KeeperAnswers ask_all(const NodeSet& keepers, const keeper::Request& request, const Enough& enough,
+                        int64_t timeout_ms = 3000) const;
 
   // Whether it answers a poll within about two seconds. That needs neither its disk nor the usual connection.
   bool is_there(NodeId keeper) const;
@@ -31,7 +35,7 @@ class KeeperGroup {
   void wait(Round& round, int64_t timeout_ms, const Enough& enough) const;
 
   const Catalog::Options& options_;
-  const Lease& lease_;
+  const Lease* lease_ = nullptr;
 };
 
 }  // namespace prefixsort

@@ -82,6 +82,16 @@ ScanEnd scan_file(const File& file, uint64_t total_bytes, const std::function<vo
   return scan(total_bytes, [&](uint64_t offset, size_t size) { return file.read_at(offset, size); }, visit);
 }
 
+void apply(keeper::Entry& entry, RecordMap& records, const RecordLog::Wanted& wanted) {
+  for (keeper::Change& change : *entry.mutable_changes()) {
+    if (change.value().empty()) {
+      records.erase(change.key());
+    } else if (wanted(change.key())) {
+      records[change.key()] = std::move(*change.mutable_value());
+    }
+  }
+}
+
 }  // namespace
 
 RecordLog RecordLog::create(const Path& path) {
@@ -114,13 +124,7 @@ RecordMap RecordLog::replay(std::string_view bytes, Stamp expected) {
   const auto read = [&](uint64_t offset, size_t size) { return std::string(bytes.substr(offset, size)); };
   scan(bytes.size(), read, [&](keeper::Entry& entry) {
     last = to_stamp(entry.stamp());
-    for (keeper::Change& change : *entry.mutable_changes()) {
-      if (change.value().empty()) {
-        records.erase(change.key());
-      } else {
-        records[change.key()] = std::move(*change.mutable_value());
-      }
-    }
+    apply(entry, records, [](std::string_view) { return true; });
   });
   if (last != expected) fail(Fault::kCorrupt, "a keeper's records are damaged");
   return records;
@@ -157,6 +161,12 @@ std::string RecordLog::read(uint64_t offset, size_t most_bytes) const {
 void RecordLog::for_each_entry(const std::function<void(keeper::Entry&)>& visit) const {
   if (scan_file(file_, size_bytes_, visit).offset != size_bytes_)
     fail(Fault::kCorrupt, "{} is damaged", file_.path().string());
+}
+
+RecordMap RecordLog::records(const Wanted& wanted) const {
+  RecordMap records;
+  for_each_entry([&](keeper::Entry& entry) { apply(entry, records, wanted); });
+  return records;
 }
 
 void RecordLog::copy_live_records(RecordLog& out) const {

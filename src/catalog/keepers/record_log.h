@@ -27,6 +27,8 @@ class RecordLog {
   void append(const keeper::Entry& entry);
   void sync() const { file_.sync(); }
   std::string read(uint64_t offset, size_t most_bytes) const;
+  using Wanted = std::function<bool(std::string_view key)>;
+  RecordMap records(const Wanted& wanted) const;
   // Appends to `out` only the values that are still current.
   void copy_live_records(RecordLog& out) const;
 

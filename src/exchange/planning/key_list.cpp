@@ -79,19 +79,39 @@ std::string_view KeyList::suffix(size_t index) const {
 }
 
 std::string KeyList::key(size_t index) const {
-  std::string key(items_[index].lcp + suffix(index).size(), '\0');
+  std::string key;
+  spell(index, key);
+  return key;
+}
+
+void KeyList::spell(size_t index, std::string& key) const {
+  key.resize(items_[index].lcp + suffix(index).size());
   for (size_t missing = key.size(); missing > 0; index = items_[index].donor) {
     const size_t lcp = items_[index].lcp;
     suffix(index).copy(key.data() + lcp, missing - lcp);
     missing = lcp;
   }
-  return key;
 }
 
 size_t KeyList::count_while(const std::function<bool(std::string_view)>& test) const {
   const auto indexes = std::views::iota(size_t{0}, size());
-  const auto end = std::ranges::partition_point(indexes, [&](size_t index) { return test(key(index)); });
+  std::string key;
+  const auto end = std::ranges::partition_point(indexes, [&](size_t index) {
+    spell(index, key);
+    return test(key);
+  });
   return static_cast<size_t>(end - indexes.begin());
+}
+
+std::pair<uint32_t, uint32_t> KeyList::ranges_within(std::string_view from,
+                                                     const std::optional<std::string>& to) const {
+  const size_t first = count_while([&](std::string_view key) { return key <= from; });
+  if (!to || first == size()) return {first, size()};
+  return {first, key(first) >= *to ? first : count_while([&](std::string_view key) { return key < *to; })};
+}
+
+KeyList::Cursor::Cursor(const KeyList& list, size_t first) : list_(&list), next_(first) {
+  if (first > 0 && first < list.size()) key_.advance(0, list.key(first - 1));
 }
 
 bool KeyList::Cursor::next() {

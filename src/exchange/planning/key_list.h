@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,11 +26,15 @@ class KeyList {
   std::string key(size_t index) const;
   // How many keys pass a test that holds for a first stretch of them.
   size_t count_while(const std::function<bool(std::string_view)>& test) const;
+  // For splitters: the first and the last range that the keys from `from` up to `to` fall in.
+  std::pair<uint32_t, uint32_t> ranges_within(std::string_view from,
+                                              const std::optional<std::string>& to) const;
   size_t lcp(size_t index) const { return items_[index].lcp; }
 
   class Cursor {
    public:
     explicit Cursor(const KeyList& list) : list_(&list) {}
+    Cursor(const KeyList& list, size_t first);  // whose LCP is with the key before it
     bool next();
     const Entry& entry() const { return entry_; }
 
@@ -49,6 +54,7 @@ class KeyList {
   };
   void append(size_t lcp, std::string_view suffix, uint64_t count);
   std::string_view suffix(size_t index) const;
+  void spell(size_t index, std::string& key) const;
 
   std::vector<Item> items_;
   std::string suffixes_;

@@ -4,8 +4,8 @@
 #include "job/planning/listed_keys.h"
 #include "job/versions.h"
 #include "leader/tables/takedowns.h"
+#include "leader/tables/version_view.h"
 #include "protocol/disk_refusal.h"
-#include "protocol/names.h"
 
 namespace prefixsort {
 namespace {
@@ -65,21 +65,13 @@ const pb::Manifest::Range& range_of(const StoredVersion& table, uint32_t number)
   return table.manifest.ranges(static_cast<int>(number));
 }
 
-pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint32_t number) {
-  const StoredVersion& table = repairer.subject();
-  const pb::Manifest::Range& range = range_of(table, number);
-  pb::RangeView view;
-  view.set_range(number);
-  *view.mutable_segment() = table.file(number);
-  *view.mutable_totals() = range.kept();
-  view.set_first_part(table.first_parts[number]);
-  view.set_parts(range.parts());
-  const Safety safety = repairer.assess(number).safety;
+void place(LeaderContext& context, ReplicaRepairer& repairer, pb::RangeView& view) {
+  const Safety safety = repairer.assess(view.range()).safety;
   view.set_unreadable(safety == Safety::kLost);
   view.set_at_risk(safety >= Safety::kExposed);
   const auto& attempts = context.files.of_job(view.segment().job()).attempts;
-  const auto found = attempts.find(range.attempt());
-  if (found == attempts.end()) return view;
+  const auto found = attempts.find(view.segment().id());
+  if (found == attempts.end()) return;
   for (const NodeId node : found->second.copies) {
     // A disk may hang only for writes, as a frozen one does.
     const bool is_last_hope = safety == Safety::kLost && context.world.nodes[node].disk_hangs;
@@ -88,7 +80,10 @@ pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint
   for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
     if (context.world.up(recovery.node)) view.add_recovery_holders(recovery.node);
   }
-  return view;
+}
+
+VersionView view_of(LeaderContext& context, ReplicaRepairer& repairer) {
+  return {repairer.subject(), [&](pb::RangeView& view) { place(context, repairer, view); }};
 }
 
 }  // namespace
@@ -154,38 +149,14 @@ pb::VersionList list_versions(LeaderContext& context, TableManager& tables, cons
 }
 
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
-  const auto [table_name, wanted] = VersionName::parse(request.name());
-  const pb::Table::Version version = find_version(context.records.table(table_name), table_name, wanted);
+  const pb::Table::Version version = version_named(context.records, request.name());
   const uint64_t job = version.job();
   ReplicaRepairer& repairer = tables.repairer(job);
-  const StoredVersion& table = repairer.subject();
-  const pb::Bounds& bounds = request.bounds();
-  const size_t first =
-      table.splitters.count_while([&](std::string_view key) { return key <= bounds.from(); });
-  const size_t last = table.splitters.count_while(
-      [&](std::string_view key) { return !bounds.has_to() || key < bounds.to(); });
-
-  pb::TableView view;
-  *view.mutable_summary() = summarize(context, repairer, table_name, version.number());
-  *view.mutable_layout() = table.record.spec().layout();
-  if (request.wants_splitters()) view.set_splitters(table.splitters.stored());
-  if (request.has_part()) {
-    const auto after = std::ranges::upper_bound(table.first_parts, request.part());
-    const auto number = static_cast<uint32_t>(after - table.first_parts.begin() - 1);
-    if (number >= first && number <= last) *view.add_ranges() = view_range(context, repairer, number);
-  } else {
-    for (auto number = static_cast<uint32_t>(first); number <= last; ++number) {
-      if (table.range(number).parts() > 0) *view.add_ranges() = view_range(context, repairer, number);
-    }
-  }
-  if (view.summary().takedowns() != 0) {
-    // Readers of one range share its list, and the others that of the whole table.
-    const Bounds shared =
-        view.ranges_size() == 1 ? Bounds::of_range(table.splitters, view.ranges(0).range()) : Bounds();
-    *view.mutable_taken_down() =
-        context.hidden.offer(table_name, takedowns_since(context.records, table.record),
-                             request.has_part() ? shared : Bounds::of_message(bounds), shared);
-  }
+  tables.pin(job);
+  pb::TableView view =
+      view_of(context, repairer).open(request, version.number(), context.records, context.hidden);
+  if (request.has_held_outline()) return view;
+  *view.mutable_summary() = summarize(context, repairer, view.summary().name(), version.number());
   if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
   for (const auto& [node, name] : list_files(job, context.files.of_job(job))) {
     if (!context.world.up(node) || (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY))
@@ -209,7 +180,11 @@ pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job) {
 }
 
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
-  return view_range(context, tables.repairer(request.job()), request.range());
+  return view_of(context, tables.repairer(request.job())).range(request.range());
+}
+
+pb::TableView view_group(LeaderContext& context, TableManager& tables, const pb::OpenGroup& request) {
+  return view_of(context, tables.repairer(request.job())).group(request.number());
 }
 
 // Readers ask before the leader knows of a loss, so recovery files stand in for every source that they can.

@@ -10,7 +10,9 @@ pb::TableList list_tables(LeaderContext& context, TableManager& tables);
 // With the files on drained nodes whose jobs the catalogue does not know, and which are never cleared away.
 pb::StatusReply view_status(LeaderContext& context);
 pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name);
+// Pins the version.
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request);
+pb::TableView view_group(LeaderContext& context, TableManager& tables, const pb::OpenGroup& request);
 pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job);
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request);
 pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request);

@@ -1,6 +1,5 @@
 #include "node/serving/reading.h"
 
-#include "delta/read_page.h"
 #include "exchange/owner/parts.h"
 
 namespace prefixsort {
@@ -27,16 +26,6 @@ pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes
 }
 
 }  // namespace
-
-std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
-  if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
-  if (request.has_digest()) node.store.expect(request.name(), request.digest());
-  return node.store.check_on_failure(request.name(), [&] {
-    node.store.prove(request.name());
-    return read_page(node.store.open_segment(request.name()), request,
-                     std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes));
-  });
-}
 
 pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
   if (request.has_digest()) node.store.expect(request.name(), request.digest());

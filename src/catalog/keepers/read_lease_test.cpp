@@ -1,0 +1,55 @@
+#include "catalog/keepers/read_lease.h"
+
+#include <gtest/gtest.h>
+
+namespace prefixsort {
+namespace {
+
+constexpr Stamp kOld{1, 1};
+constexpr Stamp kNew{1, 2};
+constexpr int64_t kLeaseMs = read_lease_ms(4);
+constexpr std::array<NodeId, 4> kKeepers = {0, 1, 2, 3};
+
+keeper::Answer grant(Stamp visible) {
+  keeper::Answer answer;
+  answer.set_accepted(true);
+  answer.set_config(majority_config(kKeepers).SerializeAsString());
+  set_stamp(answer.mutable_visible(), visible);
+  answer.add_lessees()->set_left_ms(kLeaseMs);
+  return answer;
+}
+
+TEST(ReadLease, NeedsAQuorumAndCountsFromTheQuestion) {
+  ReadLease lease(7, 1);
+  for (const NodeId keeper : {0, 1}) lease.note_answer(keeper, grant(kOld), 100, 1000);
+  EXPECT_FALSE(lease.covers(kOld, 1000));
+  lease.note_answer(2, grant(kOld), 100, 1000);
+  EXPECT_TRUE(lease.covers(kOld, 1000));
+  EXPECT_FALSE(lease.covers({2, 5}, 1000));
+  EXPECT_FALSE(lease.covers(kOld, 100 + kLeaseMs - 1));
+}
+
+TEST(ReadLease, AWriteThatOneKeeperHasDoesNotEndIt) {
+  ReadLease lease(7, 1);
+  for (const NodeId keeper : kKeepers) lease.note_answer(keeper, grant(keeper == 0 ? kNew : kOld), 0, 0);
+  EXPECT_TRUE(lease.covers(kOld, 0));
+}
+
+TEST(ReadLease, ARecallOutlastsTheAnswersThatItOvertook) {
+  ReadLease lease(7, 1);
+  lease.recall(kNew, 10);
+  for (const NodeId keeper : kKeepers) lease.note_answer(keeper, grant(kOld), 5, 20);
+  EXPECT_FALSE(lease.covers(kOld, 20));
+  EXPECT_TRUE(lease.covers(kNew, 20));
+}
+
+TEST(ReadLease, ANodeWithoutReadersPollsNobody) {
+  ReadLease lease(7, 1);
+  EXPECT_TRUE(lease.next_round(kKeepers, 8, 1).keepers.empty());
+  lease.covers(kOld, 1);
+  EXPECT_EQ(lease.next_round(kKeepers, 8, 1).keepers.size(), 4);
+  EXPECT_TRUE(lease.next_round(kKeepers, 8, 1 + ReadLease::kIdleMs).keepers.empty());
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,119 @@
+#include "leader/tables/version_view.h"
+
+#include "base/checksum.h"
+#include "job/versions.h"
+#include "leader/tables/takedowns.h"
+#include "protocol/names.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint32_t kGroupRanges = 64;
+
+}  // namespace
+
+pb::RangeView VersionView::range(uint32_t number) const {
+  if (number >= version_.items() || !version_.is_table()) fail(Fault::kUsage, "the table has no such range");
+  pb::RangeView view;
+  view.set_range(number);
+  *view.mutable_segment() = version_.file(number);
+  *view.mutable_totals() = version_.range(number).kept();
+  view.set_first_part(version_.first_parts[number]);
+  view.set_parts(version_.range(number).parts());
+  place_(view);
+  return view;
+}
+
+pb::TableView VersionView::group(uint32_t number) const {
+  pb::TableView view;
+  KeyList splitters;
+  const uint32_t first = number * kGroupRanges;
+  for (uint32_t at = first; at < version_.items() && at < first + kGroupRanges; ++at) {
+    *view.add_ranges() = range(at);
+    if (at > first) splitters.add(version_.splitters.key(at - 1), 1);
+  }
+  view.set_splitters(splitters.stored());
+  return view;
+}
+
+void VersionView::add_groups(pb::TableView& outline) const {
+  KeyList between;
+  KeyList::Cursor splitter(version_.splitters);
+  for (uint32_t number = 0; number < version_.items(); ++number, splitter.next()) {
+    if (number % kGroupRanges == 0) {
+      outline.add_groups(0);
+      if (number > 0) between.add(splitter.entry().key, 1);
+    }
+    uint64_t& sum = *outline.mutable_groups()->rbegin();
+    sum = checksum(range(number).SerializeAsString(), checksum(splitter.entry().key, sum));
+  }
+  outline.set_splitters(between.stored());
+}
+
+pb::TableView VersionView::open(const pb::OpenTable& request, uint64_t number, const Records& records,
+                                const HiddenLists& hidden) const {
+  pb::TableView view;
+  pb::TableSummary& summary = *view.mutable_summary();
+  summary.set_name(VersionName::parse(request.name()).table);
+  summary.set_version(number);
+  summary.set_job(version_.record.id());
+  summary.set_parts(version_.first_parts.back());
+  *summary.mutable_totals() = to_message(version_.sum);
+  summary.set_takedowns(hash_of_takedowns_since(records, version_.record));
+  *view.mutable_layout() = version_.record.spec().layout();
+  if (request.wants_splitters()) view.set_splitters(version_.splitters.stored());
+
+  const Bounds bounds = Bounds::of_message(request.bounds());
+  const auto [first, last] = version_.splitters.ranges_within(bounds.from, bounds.to);
+  if (request.has_held_outline()) {
+    add_groups(view);
+  } else if (request.has_part()) {
+    const auto after = std::ranges::upper_bound(version_.first_parts, request.part());
+    const auto at = static_cast<uint32_t>(after - version_.first_parts.begin() - 1);
+    if (at >= first && at <= last) *view.add_ranges() = range(at);
+  } else {
+    for (uint32_t at = first; at <= last; ++at)
+      if (version_.range(at).parts() > 0) *view.add_ranges() = range(at);
+  }
+  if (summary.takedowns() == 0) return view;
+  // Readers of one range share its list, and the others that of the whole table.
+  const Bounds shared =
+      view.ranges_size() == 1 ? Bounds::of_range(version_.splitters, view.ranges(0).range()) : Bounds();
+  *view.mutable_taken_down() = hidden.offer(summary.name(), takedowns_since(records, version_.record),
+                                            request.has_part() ? shared : bounds, shared);
+  return view;
+}
+
+StoredVersion load_version(const Records& records, uint64_t job) {
+  auto manifest = records.get<pb::Manifest>("manifest", job);
+  const auto plan = records.get<pb::Plan>("plan", job);
+  if (!manifest || !plan) fail(Fault::kMissing, "that version has been cleared away");
+  return {records.job(job), std::move(*manifest), KeyList(plan->splitters())};
+}
+
+pb::Table::Version version_named(const Records& records, const std::string& name) {
+  const auto [table, number] = VersionName::parse(name);
+  return find_version(records.table(table), table, number);
+}
+
+pb::TableView Outlines::get(const pb::OpenTable& request, Stamp stamp, int64_t now_ms,
+                            const std::function<pb::TableView()>& make) {
+  constexpr int64_t kKeptMs = 1'000;  // copies move without a write
+  if (std::exchange(stamp_, stamp) != stamp || now_ms - made_ms_ > kKeptMs) {
+    by_name_.clear();
+    made_ms_ = now_ms;
+  }
+  auto found = by_name_.find(request.name());
+  if (found == by_name_.end()) {
+    found = by_name_.emplace(request.name(), make()).first;
+    found->second.set_checksum(checksum(found->second.SerializeAsString()) | 1);
+  }
+  pb::TableView outline =
+      found->second.checksum() == request.held_outline() ? pb::TableView() : found->second;
+  outline.set_checksum(found->second.checksum());
+  outline.set_epoch(stamp.epoch);
+  outline.set_sequence(stamp.sequence);
+  return outline;
+}
+
+}  // namespace prefixsort

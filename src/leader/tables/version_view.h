@@ -1,0 +1,45 @@
+#pragma once
+
+#include "job/copies/stored_version.h"
+#include "leader/tables/hidden_lists.h"
+
+namespace prefixsort {
+
+// What a reader is told of one version, by the leader or by a keeper that stands in for it.
+class VersionView {
+ public:
+  using Place = std::function<void(pb::RangeView&)>;  // adds where the range's copies are
+
+  VersionView(const StoredVersion& version, Place place) : version_(version), place_(std::move(place)) {}
+
+  pb::RangeView range(uint32_t number) const;
+  pb::TableView group(uint32_t number) const;
+  // `number` is the version's. The summary has only what the catalogue says.
+  pb::TableView open(const pb::OpenTable& request, uint64_t number, const Records& records,
+                     const HiddenLists& hidden) const;
+
+ private:
+  void add_groups(pb::TableView& outline) const;
+
+  const StoredVersion& version_;
+  Place place_;
+};
+
+// Without its files. Throws kMissing.
+StoredVersion load_version(const Records& records, uint64_t job);
+// The version that NAME or NAME@NUMBER stands for. Throws kMissing.
+pb::Table::Version version_named(const Records& records, const std::string& name);
+
+// After a commit all nodes ask for the same outline, which takes a pass over the ranges to make.
+class Outlines {
+ public:
+  pb::TableView get(const pb::OpenTable& request, Stamp stamp, int64_t now_ms,
+                    const std::function<pb::TableView()>& make);
+
+ private:
+  Stamp stamp_;
+  int64_t made_ms_ = 0;
+  std::map<std::string, pb::TableView> by_name_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,160 @@
+#include "node/serving/stand_in.h"
+
+#include "leader/tables/version_view.h"
+#include "protocol/calls.h"
+#include "protocol/segment_names.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kUnusedMs = 10'000;
+constexpr int64_t kListedMs = 5'000;
+
+bool may_concern_readers(std::string_view key) {
+  return std::ranges::none_of(std::array{"report/", "closing/", "input/", "files/", "chunks/", "("},
+                              [&](const char* kind) { return key.starts_with(kind); });
+}
+
+class ReadOnlyTerm final : public Catalog::Term {
+ public:
+  explicit ReadOnlyTerm(RecordMap records) : records_(std::move(records)) {}
+
+  uint64_t epoch() const override { return 0; }
+  RecordMap take_records() override { return std::move(records_); }
+  bool holds() const override { return false; }
+  bool falters() const override { return true; }
+  uint64_t write(const RecordMap& /*changes*/, Charge /*charge*/) override {
+    fail(Fault::kStale, "this node does not lead");
+  }
+
+ private:
+  RecordMap records_;
+};
+
+// Which nodes hold which segments, as far as they have answered.
+class Holdings {
+ public:
+  explicit Holdings(NodeContext& node) : calls_(node.network, [] {}) {
+    pb::Request request;
+    request.mutable_list_segments();
+    const auto cluster = node.cluster.get();
+    for (NodeId peer = 0; peer < cluster->nodes.size(); ++peer)
+      calls_.start(peer, peer, request, {{}, silence_limit_ms(cluster->nodes.size()) / 2, Lane::kControl});
+  }
+
+  bool is_old() const { return steady_ms() - asked_ms_ > kListedMs; }
+
+  // If it `waits`, a node that is silent holds up only the segments that no other has.
+  void place(bool waits, pb::RangeView& range) {
+    constexpr int64_t kGraceMs = 20;
+    const std::vector<NodeId>& holders = holders_[to_key(range.segment())];
+    while (calls_.in_flight() > 0) {
+      const bool is_found = !holders.empty() || !waits || range.parts() == 0;
+      const auto finished = is_found
+                                ? calls_.next_within(std::max<int64_t>(0, asked_ms_ + kGraceMs - steady_ms()))
+                                : calls_.next();
+      if (!finished) break;
+      for (const pb::FileName& name : unpack_names(parse<pb::SegmentNames>(finished->reply.body)))
+        holders_[to_key(name)].push_back(static_cast<NodeId>(finished->tag));
+    }
+    range.mutable_holders()->Assign(holders.begin(), holders.end());
+    std::ranges::sort(*range.mutable_holders());
+  }
+
+ private:
+  Calls calls_;
+  int64_t asked_ms_ = steady_ms();
+  std::map<FileKey, std::vector<NodeId>> holders_;
+};
+
+}  // namespace
+
+struct StandIn::Loaded {
+  Loaded(RecordMap stored, uint64_t lists_bytes)
+      : records(std::make_unique<ReadOnlyTerm>(std::move(stored)), unused), hidden(records, lists_bytes) {}
+
+  std::mutex unused;
+  Records records;
+  HiddenLists hidden;
+  Outlines outlines;
+  std::map<uint64_t, StoredVersion> versions;
+  std::optional<Holdings> holdings;
+};
+
+StandIn::StandIn(NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
+
+StandIn::~StandIn() = default;
+
+void StandIn::serve(std::shared_ptr<const pb::Request> request, std::shared_ptr<Incoming> call) {
+  const std::lock_guard lock(mutex_);
+  asked_ms_ = steady_ms();
+  waiting_.push_back({std::move(request), std::move(call)});
+  if (waiting_.size() == 1) worker_.post([this] { answer_all(); });
+}
+
+// One poll of the keepers does for all calls that came before it.
+void StandIn::answer_all() {
+  std::unique_lock lock(mutex_);
+  const std::vector<Asking> calls = std::exchange(waiting_, {});
+  lock.unlock();
+  try {
+    load();
+  } catch (const std::exception& error) {
+    for (const Asking& one : calls) one.call->refuse({Fault::kStale, error.what()});
+    return;
+  }
+  for (const Asking& one : calls) answer_or_refuse(*one.call, [&] { return answer(*one.request); });
+}
+
+void StandIn::load() {
+  catalog_.refresh(snapshot_, may_concern_readers);
+  if (loaded_ && loaded_stamp_ == snapshot_.stamp) return;
+  loaded_.reset();
+  KeeperSnapshot taken = std::exchange(snapshot_, {});
+  loaded_ = std::make_unique<Loaded>(std::exchange(taken.records, {}), node_.limits.view_bytes);
+  snapshot_ = std::move(taken);
+  loaded_stamp_ = snapshot_.stamp;
+  hold(loaded_->records.memory_bytes());
+}
+
+std::string StandIn::answer(const pb::Request& request) {
+  Loaded& loaded = *loaded_;
+  if (request.has_read_hidden())
+    return loaded.hidden.read(request.read_hidden(), steady_ms()).SerializeAsString();
+  const auto view_of = [&](uint64_t job) {
+    if (!loaded.versions.contains(job))
+      loaded.versions.emplace(job, load_version(loaded.records, job)).first->second.add_up();
+    if (!loaded.holdings || loaded.holdings->is_old()) loaded.holdings.emplace(node_);
+    // A range without holders is not cached, but opened by itself.
+    const bool waits = request.has_open_table() && !request.open_table().has_held_outline();
+    return VersionView(loaded.versions.at(job), std::bind_front(&Holdings::place, &*loaded.holdings, waits));
+  };
+  if (request.has_open_group())
+    return view_of(request.open_group().job()).group(request.open_group().number()).SerializeAsString();
+  const pb::OpenTable& open = request.open_table();
+  const pb::Table::Version version = version_named(loaded.records, open.name());
+  const auto make = [&] {
+    return view_of(version.job()).open(open, version.number(), loaded.records, loaded.hidden);
+  };
+  return (open.has_held_outline() ? loaded.outlines.get(open, snapshot_.stamp, steady_ms(), make) : make())
+      .SerializeAsString();
+}
+
+// As a leader does, which would hold more.
+void StandIn::hold(uint64_t bytes) {
+  const auto now_bytes = static_cast<int64_t>(bytes);
+  node_.buffers.free_bytes -= now_bytes - std::exchange(held_bytes_, now_bytes);
+}
+
+void StandIn::sweep() {
+  const std::lock_guard lock(mutex_);
+  if (!asked_ms_ || steady_ms() - *asked_ms_ < kUnusedMs) return;
+  asked_ms_.reset();
+  worker_.post([this] {
+    snapshot_ = {};
+    loaded_.reset();
+    hold(0);
+  });
+}
+
+}  // namespace prefixsort
