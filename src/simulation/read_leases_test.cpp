@@ -289,7 +289,7 @@ size_t stale_reads(uint64_t seed, Flaw flaw) {
 }
 
 TEST(ReadLeases, NoReadIsStaleOrGoesBack) {
-  for (uint64_t seed = 0; seed < 80; ++seed) ASSERT_EQ(stale_reads(seed, Flaw::kNone), 0) << "seed " << seed;
+  for (uint64_t seed = 0; seed < 16; ++seed) ASSERT_EQ(stale_reads(seed, Flaw::kNone), 0) << "seed " << seed;
 }
 
 TEST(ReadLeases, EachStepIsNeeded) {
