@@ -33,6 +33,7 @@ from .faults import (
 from .other_reads import connect
 from .record import Event
 from .scenarios import Scenario, expect
+from .seeded import await_keepers
 from .testbed import Node, Testbed
 
 PREFIX = "com,host1"
@@ -78,7 +79,8 @@ def look_up(bed: Testbed, node: Node, done: threading.Event) -> list[Span]:
             connection.close()
             continue
         if response.status in (200, 404):
-            reads.append(Span(start, bed.record.now(), state if response.status == 200 else MISSING, node.name))
+            state = state if response.status == 200 else MISSING
+            reads.append(Span(start, bed.record.now(), state, node.name))
     return reads
 
 
@@ -130,11 +132,14 @@ def changes_under(fault: Fault, at_leader: bool) -> Scenario:
             for turn in range(6):
                 others = [node for node in bed.nodes if node is not bed.leader()]
                 time.sleep(1)  # for all to have a lease and a view
-                with strike(bed, fault, bed.leader() if at_leader else others[-turn % len(others)], Random(0)):
+                victim = bed.leader() if at_leader else others[-turn % len(others)]
+                with strike(bed, fault, victim, Random(0)):
                     operator.change()
                     time.sleep(0.3)
                 bed.start(bed.nodes)
                 client.await_everyone()
+                # Until then the next fault would be a second one, which three machines cannot outlive.
+                await_keepers(bed, client)
 
     return play
 
