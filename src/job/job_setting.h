@@ -47,6 +47,8 @@ struct JobSetting {
   pb::JobInput input;  // as far as it is fixed; listings are in the order of their nodes
   std::optional<Base> base;
   std::optional<pb::Plan> plan;  // once it is stored
+  // The plan's model alone, for sorts in stages. It is empty while one may yet be trained.
+  std::string early_plan;
   NodePicker picker{world};
   FailedReaders failed_readers{world};
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one

@@ -41,6 +41,7 @@ struct SimulatedInput {
   std::vector<Buckets> files;
   uint64_t splits = 0;      // that the leader will cut it into
   double credit_share = 0;  // of its bytes, what the sorts prove of D
+  bool is_long = false;     // so sorts go in stages, and sources stay open until they are synced
 };
 
 }  // namespace prefixsort

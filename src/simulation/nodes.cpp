@@ -12,6 +12,7 @@ pb::ListedInput list_files(NodeId node, const SimulatedInput& input, const pb::L
   listed.mutable_listing()->set_node(node);
   listed.mutable_listing()->add_holders(node);
   listed.mutable_listing()->set_files(input.files.size());
+  if (input.is_long) listed.mutable_listing()->set_megabytes(1 << 30);
   for (size_t at = 0; at < input.files.size() && input.files.size() <= request.most_sizes(); ++at)
     listed.add_sizes(totals_of(input.files[at]).bytes);
   return listed;

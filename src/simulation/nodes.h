@@ -84,6 +84,7 @@ class SimulatedNodes {
   // of D.
   uint64_t sort_bytes(uint64_t job) const { return jobs_.at(job).sort_bytes; }
   uint64_t prefix_sum(uint64_t range_bytes) const { return range_bytes * prefix_sixtieths_ / 60; }
+  const Ids& splits_of(uint64_t job, uint64_t source) const { return jobs_.at(job).splits.at(source); }
   // What reading the segment gives.
   const Buckets& keys_in(const pb::FileName& segment) const { return segments_.at(to_key(segment)); }
 
@@ -114,6 +115,7 @@ class SimulatedNodes {
     std::optional<Buckets> sorted;  // the files that the base does not have
     Totals totals;                  // of those
     Ids known_files;
+    std::map<uint64_t, Ids> splits;  // by source
     KeyList splitters;
     std::map<NodeId, std::set<NodeId>> fences;  // for each owner, the origins that refuse it
     uint64_t sort_bytes = 0;
@@ -132,6 +134,7 @@ class SimulatedNodes {
 
   static const pb::Funds& funds_of(const Task& task);
   void start(const Shared& task);
+  Ids cut_stage(pb::SortSplits& command);
   int64_t begin(Task& task);
   void later(const Shared& task, int64_t usual_ms);
   void resume(const Shared& task);

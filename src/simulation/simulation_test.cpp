@@ -20,7 +20,8 @@ struct Coverage {
 
 class Schedule {
  public:
-  Schedule(uint64_t seed, Coverage& coverage, Kind kind) : coverage_(coverage), time_(seed), regime_(kind) {
+  Schedule(uint64_t seed, Coverage& coverage, Kind kind, bool is_long)
+      : coverage_(coverage), time_(seed), regime_(kind), is_long_(is_long) {
     nodes_.set_costs({kSplitBytes, 640 * count_ / splits(), 800, 100, 600, count_ % 3 == 0 ? 4000 : 100});
     spec_.set_mirror(static_cast<pb::MirrorMode>(time_.below(3)));
     spec_.set_patience_ms(kind == Kind::kNothingOver ? 40'000 : 600'000);
@@ -28,7 +29,9 @@ class Schedule {
     if (kind == Kind::kLittleOver) nodes_.leave_little_over();
     if (kind == Kind::kNothingOver) nodes_.leave_nothing_over();
     const uint64_t credit_bytes = time_.below(2) * ranges_ * nodes_.prefix_sum(kSplitBytes) / splits();
-    nodes_.set_input(kSimulatedJob, even_input(ranges_, splits(), credit_bytes));
+    SimulatedInput input = even_input(ranges_, splits(), credit_bytes);
+    input.is_long = is_long;
+    nodes_.set_input(kSimulatedJob, std::move(input));
   }
 
   void run() {
@@ -53,7 +56,8 @@ class Schedule {
 
  private:
   uint32_t splits() const {
-    return count_ * (kind_ == pb::INPUT_LOCAL ? 1 : kind_ == pb::INPUT_SHARED ? 64 : 3);
+    if (kind_ == pb::INPUT_LOCAL) return count_ * (is_long_ ? kMostStages : 1);
+    return count_ * (kind_ == pb::INPUT_SHARED ? 64 : 3);
   }
 
   void load_chunks() {
@@ -61,7 +65,7 @@ class Schedule {
     for (uint64_t id = 0; id < splits(); ++id) {
       pb::Chunk& chunk = *dataset.add_chunks();
       chunk.set_id(id);
-      chunk.mutable_totals()->set_bytes(1000);
+      chunk.mutable_totals()->set_bytes(is_long_ ? 64 << 20 : 1000);
       const auto first = static_cast<NodeId>(id % count_);
       NodeId second = first;
       while (nodes_.machine_of(second) == nodes_.machine_of(first)) second = faults_.any_node();
@@ -80,16 +84,13 @@ class Schedule {
 
   void check_command(const pb::Request& request) {
     ++coverage_.commands[request.body_case()];
-    if (request.has_sort_splits()) {
-      const pb::SortSplits& sort = request.sort_splits();
-      EXPECT_TRUE(splits_of_.emplace(sort.source(), to_ids(sort.splits())).second)
-          << "a source's id is reused";
-    }
+    if (request.has_sort_splits())
+      EXPECT_TRUE(sources_.insert(request.sort_splits().source()).second) << "a source's id is reused";
     if (!request.has_run_range()) return;
     EXPECT_TRUE(attempts_.insert(request.run_range().attempt()).second) << "an attempt's id is reused";
     std::vector<int> readings(splits());
     for (const uint64_t source : to_ids(request.run_range().source_set())) {
-      for (const uint64_t split : splits_of_.at(source)) ++readings.at(split);
+      for (const uint64_t split : nodes_.splits_of(kSimulatedJob, source)) ++readings.at(split);
     }
     EXPECT_EQ(std::ranges::count(readings, 1), splits()) << "an attempt must cover each split exactly once";
   }
@@ -167,6 +168,7 @@ class Schedule {
   Coverage& coverage_;
   Timeline time_;
   const Kind regime_;
+  const bool is_long_;
   const uint32_t count_ = 3 + time_.below(time_.below(4) == 0 ? 14 : 4);
   const uint32_t machines_ = 3 + time_.below(count_ - 2);
   const uint64_t ranges_ = 1 + time_.below(5 * count_);
@@ -178,7 +180,7 @@ class Schedule {
   pb::JobSpec spec_ = spec_of(kind_);
   std::string failure_;
   std::vector<FileKey> segments_;  // once committed
-  std::map<uint64_t, Ids> splits_of_;
+  std::set<uint64_t> sources_;
   std::set<uint64_t> attempts_;
 };
 
@@ -188,10 +190,10 @@ class FaultSchedules : public testing::TestWithParam<uint64_t> {
   static constexpr uint64_t kShards = 5;
 
  protected:
-  static Coverage run_schedules(Kind kind) {
+  static Coverage run_schedules(Kind kind, bool is_long = false) {
     Coverage coverage;
-    for_each_seed(3000, [&](uint64_t seed) {
-      if (seed % kShards == GetParam()) Schedule(seed, coverage, kind).run();
+    for_each_seed(is_long ? 500 : 3000, [&](uint64_t seed) {
+      if (seed % kShards == GetParam()) Schedule(seed, coverage, kind, is_long).run();
     });
     RecordProperty("mean_commit_ms",
                    static_cast<int>(coverage.commit_ms / std::max<int64_t>(1, coverage.commits)));
@@ -206,6 +208,10 @@ TEST_P(FaultSchedules, NoPauseSlownessOrChangeOfLeaderCostsTheBoundOrTheJob) {
 
 TEST_P(FaultSchedules, KeysThatLeaveNothingOverCostNeitherTheJobNorTheBound) {
   EXPECT_GT(run_schedules(Kind::kNothingOver).commands[pb::Request::kAwaitRange], 20U);
+}
+
+TEST_P(FaultSchedules, StagesAndOpenSourcesCostNeitherAnAnswerNorTheBound) {
+  for (const Kind kind : {Kind::kKills, Kind::kLittleOver, Kind::kNothingOver}) run_schedules(kind, true);
 }
 
 TEST_P(FaultSchedules, NoScheduleOfFaultsCostsAnAnswer) {

@@ -32,10 +32,20 @@ void SimulatedNodes::start(const Shared& task) {
   later(task, begin(*task));
 }
 
-// Returns how long the task's first stage takes.
+// Leaves the command only the splits that its source is to have.
+Ids SimulatedNodes::cut_stage(pb::SortSplits& command) {
+  Ids splits = to_ids(command.splits());
+  if (command.stage_splits() > 0)
+    splits.resize(std::min<size_t>(splits.size(), command.stage_splits() << (time_.below(8) / 3)));
+  *command.mutable_splits() = to_id_set(splits);
+  return splits;
+}
+
+// Returns how long the task's first step takes.
 int64_t SimulatedNodes::begin(Task& task) {
   const pb::Request& request = task.request;
-  if (request.has_sort_splits()) return costs_.split_ms * std::ssize(to_ids(request.sort_splits().splits()));
+  if (request.has_sort_splits())
+    return costs_.split_ms * std::ssize(cut_stage(*task.request.mutable_sort_splits()));
   if (request.has_run_range()) {
     task.pulling = &source_set_of(task);
   } else if (const auto recovery_files = recovery_files_of(task);
@@ -258,6 +268,8 @@ void SimulatedNodes::finish(Task& task) {
     finish_range(task);
   } else if (request.has_sync_source()) {
     pb::FileInfo info = open(task.node, request.sync_source());
+    if (info.source().open()) info.mutable_source()->set_prefix_credit(3 * info.source().prefix_credit());
+    info.mutable_source()->clear_open();
     info.mutable_source()->set_durable(true);
     *task.outcome.add_receipts() = store(task.node, request.sync_source(), std::move(info));
   } else if (request.has_rebuild()) {
@@ -288,7 +300,8 @@ pb::Receipt SimulatedNodes::sort(const Task& task) {
   invariant(job.known_files == to_ids(command.listing().known()),
             "a job's input is fixed before it is sorted");
   Totals totals;
-  for (const uint64_t split : to_ids(command.splits()))
+  job.splits[command.source()] = to_ids(command.splits());
+  for (const uint64_t split : job.splits[command.source()])
     totals += totals_of_split(job.totals, job.input.splits, split);
   pb::FileInfo info;
   pb::SourceMetadata& metadata = *info.mutable_source();
@@ -298,6 +311,8 @@ pb::Receipt SimulatedNodes::sort(const Task& task) {
   metadata.set_files(1);
   metadata.set_prefix_credit(
       static_cast<uint64_t>(job.input.credit_share * static_cast<double>(totals.bytes)));
+  metadata.set_open(job.input.is_long);
+  if (metadata.open()) metadata.set_prefix_credit(metadata.prefix_credit() / 3);
   return store(task.node, file_name(task.job, pb::KIND_SOURCE, command.source()), std::move(info));
 }
 

@@ -6,6 +6,13 @@
 namespace prefixsort {
 namespace {
 
+// One of so many that are spread over a run with keys.
+std::string key_at(const KeyFile& run, uint64_t place, uint64_t places) {
+  if (!run.is_indexed()) return run.first_key(place * run.blocks() / places);
+  KeyFileCursor cursor(run);
+  return cursor.seek_ordinal(place * run.keys() / places) ? std::string(cursor.entry().key) : "";
+}
+
 // Calls `visit(entry, prefix)` on a stretch of keys at each of many places, until it has taken `place_bytes`
 // there. It returns how many it took.
 template <typename Visit>
@@ -13,7 +20,7 @@ void visit_places(const SourceRuns& runs, uint64_t places, uint64_t place_bytes,
   for (uint64_t place = 0; place < places && !runs.empty(); ++place) {
     const KeyFile& run = *runs[place % runs.size()];
     if (run.blocks() == 0) continue;
-    KeyFileCursor cursor(run, run.first_key(place * run.blocks() / places));
+    KeyFileCursor cursor(run, key_at(run, place, places));
     uint64_t taken_bytes = 0;
     for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
       taken_bytes += visit(entry, prefix);
@@ -58,7 +65,7 @@ bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
   if (runs.empty()) return false;
   const KeyFile& run = **std::ranges::max_element(runs, {}, &KeyFile::blocks);
   for (uint64_t place = 0; place < kPlaces && run.blocks() > 0; ++place) {
-    SliceCursor cursor(runs, {run.first_key(place * run.blocks() / kPlaces)});
+    SliceCursor cursor(runs, {key_at(run, place, kPlaces)});
     for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
       const std::string_view name =
           entry.key.substr(0, TailCode::split(Padded(entry.key.substr(0, 4 << 10))).value_or(0));

@@ -138,7 +138,7 @@ bool serves_as(const pb::TrainModels& guess, const pb::TrainModels& wanted, cons
   return guess.for_changes() == wanted.for_changes() &&
          guess.wants_whole_keys() == wanted.wants_whole_keys() && guess.max_bytes() <= wanted.max_bytes() &&
          2 * guess.max_bytes() >= wanted.max_bytes() &&
-         2 * bytes_of(guess.source()) >= bytes_of(wanted.source());
+         2 * bytes_of(guess.source()) >= std::min(bytes_of(wanted.source()), 512 * wanted.max_bytes());
 }
 
 uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,

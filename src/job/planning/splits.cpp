@@ -29,17 +29,31 @@ Splits::Splits(const JobSetting& job)
   if (local()) count_ = local_nodes_.size();
 }
 
+bool Splits::has_stages() const {
+  constexpr uint64_t kLeastMegabytes = 64;
+  if (has_stages_) return *has_stages_;
+  uint64_t megabytes = chunks_bytes_ >> 20;
+  for (const pb::FileListing& files : job_.input.listings())
+    megabytes = std::max(megabytes, files.megabytes());
+  // A later night's runs are not saved.
+  const bool is_long =
+      job_.record.base_job() == 0 && megabytes >= kLeastMegabytes * (local() ? 1 : job_.record.nodes());
+  if (!job_.input.listings().empty()) has_stages_ = is_long;
+  return is_long;
+}
+
 std::vector<NodeId> Splits::holders(uint64_t split) const {
   if (shared()) return {};
-  if (local()) return {static_cast<NodeId>(local_nodes_[split])};
+  if (local()) return {static_cast<NodeId>(local_nodes_[split / local_shares()])};
   return chunks_[split].load->files->holders(pb::KIND_CHUNK, chunks_[split].chunk->id());
 }
 
 const pb::FileListing* Splits::listing(uint64_t split) const {
   const auto& listings = job_.input.listings();
   if (!local()) return listings.empty() ? nullptr : &listings[0];
-  const auto found = std::ranges::lower_bound(listings, local_nodes_[split], {}, &pb::FileListing::node);
-  return found != listings.end() && found->node() == local_nodes_[split] ? &*found : nullptr;
+  const NodeId node = holders(split).front();
+  const auto found = std::ranges::lower_bound(listings, node, {}, &pb::FileListing::node);
+  return found != listings.end() && found->node() == node ? &*found : nullptr;
 }
 
 std::optional<NodeId> Splits::wanted_reader(uint64_t split) const {
@@ -63,16 +77,17 @@ uint64_t Splits::blank_names_bytes(NodeId node, const Ids& splits) const {
   return (kStrayChunkBytes * strays) + (kLoadBytes * loads.size());
 }
 
-pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
+pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits, size_t stage_splits) const {
   pb::SortSplits command;
   command.set_source(source);
   *command.mutable_splits() = to_id_set(splits);
+  command.set_stage_splits(static_cast<uint32_t>(stage_splits));
   command.set_input_kind(kind_);
   command.set_has_removals(job_.has_removals());
   command.set_listed_bytes(job_.record.listed_bytes());
   command.set_later_night(job_.may_use_base());
   if (shared() || local()) {
-    command.set_split_count(static_cast<uint32_t>(count_));
+    command.set_split_count(static_cast<uint32_t>(local() ? local_shares() : count_));
     for (const std::string& pattern : inputs_of(job_.record.spec())) command.add_patterns(pattern);
     *command.mutable_listing() = *listing(splits.front());
     command.set_secret(job_.input.secret());
@@ -85,15 +100,18 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
     command.clear_listed_bytes();
   std::map<uint64_t, Ids> chunks;
   Totals expected;
-  for (const uint64_t split : splits) {
+  for (size_t taken = 0; const uint64_t split : splits) {
     chunks[chunks_[split].load->job].push_back(chunks_[split].chunk->id());
     expected += to_totals(chunks_[split].chunk->totals());
+    if (stage_splits > 0 && ++taken % stage_splits == 0) command.add_stage_digests(expected.digest);
   }
   command.set_chunks_job(job_.record.chunks_job());
   command.mutable_chunks();
   for (const auto& [load, ids] : chunks)
     (load == command.chunks_job() ? *command.mutable_chunks() : (*command.mutable_more_chunks())[load]) =
         to_id_set(ids);
+  // The node could not tell in which order the loads' splits are numbered.
+  if (chunks.size() > 1) command.clear_stage_splits();
   command.set_expected_bytes(expected.bytes);
   command.set_expected_digest(expected.digest);
   return command;

@@ -10,12 +10,19 @@ namespace prefixsort {
 // So that a lost node's share of the files can be sorted again by this many others at once.
 constexpr size_t kSharesPerNode = 64;
 
-// A job's input, as numbered splits: a node's own files, a share of the shared files, or a chunk.
+// A long first sort goes in *stages*, so that a restart loses only one. The node makes a source of the first
+// few of its splits, and is then given the rest again. Sources cost bytes, so a stage has a tenth at least.
+constexpr size_t kMostStages = 11;
+
+// A job's input, as numbered splits: a node's own files or a share of them, a share of the shared files, or a
+// chunk.
 class Splits {
  public:
   explicit Splits(const JobSetting& job);
 
-  size_t count() const { return count_; }
+  size_t count() const { return count_ * local_shares(); }
+  // Known once the input is fixed.
+  bool has_stages() const;
   // The nodes that hold a split, up or not. Empty if any node can read it.
   std::vector<NodeId> holders(uint64_t split) const;
   // The files that a split is of. Null for a chunk, and until they are fixed.
@@ -32,7 +39,7 @@ class Splits {
   std::optional<NodeId> wanted_reader(uint64_t split) const;
   // What it costs to name those of the splits to this node.
   uint64_t blank_names_bytes(NodeId node, const Ids& splits) const;
-  pb::SortSplits sort_command(uint64_t source, const Ids& splits) const;
+  pb::SortSplits sort_command(uint64_t source, const Ids& splits, size_t stage_splits = 0) const;
   // Names splits that no live node can read.
   std::string describe(const Ids& splits) const;
   // The header lines that were set apart when the input was loaded, if the job drops them.
@@ -44,7 +51,10 @@ class Splits {
     const pb::Chunk* chunk;
   };
 
+  size_t local_shares() const { return local() && has_stages() ? kMostStages : 1; }
+
   const JobSetting& job_;
+  mutable std::optional<bool> has_stages_;
   pb::InputKind kind_;
   size_t count_ = 0;
   Ids local_nodes_;

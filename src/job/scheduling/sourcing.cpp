@@ -14,6 +14,10 @@ namespace {
 // The bound on sorting bytes has room for this many sorts a node. The budget pays for more.
 constexpr uint64_t kFreeGenerations = 3;
 
+uint64_t price_bytes_of(const pb::SortSplits& order) {
+  return (3 * order.ByteSizeLong()) + (2 * PlanBudget::kTaskBytes);
+}
+
 }  // namespace
 
 bool Sourcing::readable(uint64_t source) const {
@@ -192,7 +196,7 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
     if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) {
       names_bytes += splits_.blank_names_bytes(node, splits);
     } else {
-      price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * PlanBudget::kTaskBytes);
+      price_bytes += price_bytes_of(splits_.sort_command(0, splits));
     }
   }
   price_bytes += names_bytes - std::min(names_bytes, free_names_bytes_);
@@ -206,13 +210,53 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   const bool sifts = can_sift(job_);
   for (auto& [node, splits] : shares) {
     sorters_.insert(node);
-    const uint64_t source = source_id(job_.epoch, generation_, node);
-    NodeCommand& command = job_.commands.emplace_back(node);
-    *command.request.mutable_sort_splits() = splits_.sort_command(source, splits);
-    if (sifts) command.request.mutable_sort_splits()->set_sift_by_job(job_.record.base_job());
-    command.settled = std::bind_front(&Sourcing::settle_sort, this, source);
+    // Ids of stages go by their number, so that a source set stays a few stretches long.
+    const uint64_t source =
+        source_id(job_.epoch, generation_ * (splits_.has_stages() ? kMostStages : 1), node);
     Sort& sort = sorts_[source] = {.splits = std::move(splits), .started_ms = job_.now_ms()};
     for (const uint64_t split : sort.splits) sort.weight += static_cast<double>(splits_.weight(split));
+    // After the plan, each further source would cost a slice of every range.
+    if (splits_.has_stages() && (!job_.plan || !job_.crashed.empty()))
+      sort.stage_splits = (sort.splits.size() + kMostStages - 1) / kMostStages;
+    send_sort(source, sifts);
+  }
+}
+
+void Sourcing::send_sort(uint64_t source, bool sifts) {
+  const Sort& sort = sorts_.at(source);
+  NodeCommand& command = job_.commands.emplace_back(origin_of(source));
+  command.settled = std::bind_front(&Sourcing::settle_sort, this, source);
+  pb::SortSplits& order = *command.request.mutable_sort_splits() =
+      splits_.sort_command(source, sort.splits, sort.stage_splits);
+  if (sifts) order.set_sift_by_job(job_.record.base_job());
+  if (!sort.is_sequel) return;
+  job_.budget.charge(price_bytes_of(order));
+  // The stage before waits for this.
+  pb::SharedPlan without_model;
+  without_model.mutable_models();
+  order.set_early_plan(job_.budget.pay(job_.early_plan.size()) ? job_.early_plan
+                                                               : without_model.SerializeAsString());
+}
+
+// Returns false if the source has all of the sort's splits.
+bool Sourcing::add_sequel(uint64_t source, Sort sort) {
+  constexpr uint64_t kCreditPerStage = 2 << 20;  // which pays for the next one's command and debts
+  const auto made = job_.files.sources.find(source);
+  if (sort.stage_splits == 0 || made == job_.files.sources.end()) return false;
+  const Ids taken = to_ids(made->second.splits());
+  std::erase_if(sort.splits, [&](uint64_t split) { return std::ranges::binary_search(taken, split); });
+  if (sort.splits.empty()) return false;
+  if (made->second.prefix_credit() < kCreditPerStage) sort.stage_splits = 0;
+  sort.is_sequel = true;
+  sorts_[sequels_.emplace_back(source + source_id(0, 1, 0))] = std::move(sort);
+  look_again();
+  return true;
+}
+
+void Sourcing::send_sequels() {
+  for (const uint64_t source : job_.early_plan.empty() ? Ids() : std::exchange(sequels_, {})) {
+    if (!job_.world.up(origin_of(source))) sorts_.erase(source);
+    if (sorts_.contains(source)) send_sort(source, false);
   }
 }
 
@@ -226,7 +270,7 @@ void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
     return look_again();
   }
   job_.note_failure(outcome, origin_of(source), failures_[sort.splits.front()]);
-  if (outcome.error) return;
+  if (outcome.error || add_sequel(source, sort)) return;
   job_.sort_ms.try_emplace(origin_of(source), job_.now_ms() - sort.started_ms);
   ms_per_weight_.push_back(static_cast<double>(job_.now_ms() - sort.started_ms) / sort.weight);
 }
@@ -285,6 +329,11 @@ void Sourcing::sync_sources() {
 }
 
 void Sourcing::advance(bool wanted) {
+  look(wanted);
+  send_sequels();
+}
+
+void Sourcing::look(bool wanted) {
   // Each look costs a pass over all sources, and while a large cluster sorts they arrive by the thousand.
   uint64_t chunks_version = 0;
   for (const LoadedInput& load : job_.loads) chunks_version += load.files->inputs_version;

@@ -38,6 +38,8 @@ class Sourcing {
     double weight = 1;
     int64_t started_ms = 0;
     bool overdue = false;  // others have been given its splits too
+    size_t stage_splits = 0;
+    bool is_sequel = false;
   };
   struct Cover {
     Ids sources;
@@ -45,6 +47,7 @@ class Sourcing {
     size_t splits = 0;
   };
 
+  void look(bool wanted);
   bool readable(uint64_t source) const;
   std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
   Cover cover(bool newest_first) const;
@@ -53,6 +56,9 @@ class Sourcing {
   bool join_sources(const Ids& sources);
   void assign(std::vector<bool> covered);
   void start_sorts(std::map<NodeId, Ids> shares);
+  void send_sort(uint64_t source, bool sifts);
+  bool add_sequel(uint64_t source, Sort sort);
+  void send_sequels();
   Ids late_sorts() const;
   void settle_sort(uint64_t source, const Outcome& outcome);
   void mark_overdue();
@@ -66,6 +72,7 @@ class Sourcing {
   bool can_replace_ = true;
   size_t most_stand_ins_ = SIZE_MAX;
   std::map<uint64_t, Sort> sorts_;         // by source
+  Ids sequels_;                            // of those, the ones that wait for the model
   std::set<uint64_t> syncing_;             // sources
   std::set<NodeId> sorters_;               // that have been given a sort
   std::map<uint64_t, unsigned> failures_;  // by split

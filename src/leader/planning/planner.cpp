@@ -1,5 +1,7 @@
 #include "leader/planning/planner.h"
 
+#include <ranges>
+
 #include "base/keyed_hash.h"
 #include "job/planning/sifting.h"
 #include "job/planning/update_plan.h"
@@ -26,16 +28,28 @@ uint64_t Planner::most_ranges() const {
 }
 
 void Planner::guess() {
-  if (job_.plan || job_.base || training_ || !job_.budget.audited() || job_.files.sources.empty()) return;
-  const auto& [source, metadata] = *job_.files.sources.begin();
-  const auto request = guess_model(source, metadata, shape(), job_.record.spec().optimize_cpu());
-  if (request && job_.world.up(origin_of(source))) train(*request);
+  if (job_.base || !job_.budget.audited() || job_.files.sources.empty()) return;
+  if (!job_.plan && !training_) {
+    const auto& [source, metadata] = *job_.files.sources.begin();
+    const auto request = guess_model(source, metadata, shape(), job_.record.spec().optimize_cpu());
+    if (request && job_.world.up(origin_of(source))) train(*request);
+  }
+  if (job_.early_plan.empty() && (!training_ || training_->models))
+    job_.early_plan = with_model().SerializeAsString();
+}
+
+pb::SharedPlan Planner::with_model() const {
+  pb::SharedPlan shared;
+  *shared.mutable_models() = training_ ? training_->models.value_or(pb::Models()) : pb::Models();
+  shared.set_optimize_cpu(job_.record.spec().optimize_cpu());
+  return shared;
 }
 
 void Planner::train(const pb::TrainModels& request) {
   pb::Request message;
   *message.mutable_train_models() = request;
   Training& training = training_.emplace(request);
+  job_.early_plan.clear();
   job_.call(origin_of(request.source()), message, 0,
             training.scope.bind([this, &training](const Reply& reply) {
               if (reply.error) job_.context.host.log("planning_degraded", "{}", reply.error->what());
@@ -45,7 +59,7 @@ void Planner::train(const pb::TrainModels& request) {
 }
 
 // Training may take as long as its node lives and its disk answers. After that, another origin has a go.
-void Planner::watch_training(const Draft& draft) {
+void Planner::watch_training() {
   if (!training_) return;
   pb::TrainModels request = training_->request;
   const NodeId trainer = origin_of(request.source());
@@ -54,11 +68,14 @@ void Planner::watch_training(const Draft& draft) {
     training_->models.emplace();
     training_->failed = true;
   }
-  if (!training_->failed || failed_trainings_ >= kMostTries || draft.plan || request.max_bytes() == 0) return;
-  const Ids& sources = draft.source_set.sources;
+  if (!training_->failed || failed_trainings_ >= kMostTries || job_.plan_epoch != 0 ||
+      (draft_ && draft_->plan) || request.max_bytes() == 0)
+    return;
+  const auto sources = job_.files.sources | std::views::keys;
   const auto other = std::ranges::find_if(sources, [&](uint64_t source) {
     const NodeId origin = origin_of(source);
-    return origin != trainer && job_.world.up(origin) && !job_.world.nodes[origin].disk_hangs;
+    return origin != trainer && job_.world.up(origin) && !job_.world.nodes[origin].disk_hangs &&
+           job_.files.sources.at(source).front_coded_bytes() > 0;
   });
   if (++failed_trainings_ >= kMostTries || other == sources.end()) return;
   job_.budget.charge(request.max_bytes());
@@ -134,7 +151,8 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
 }
 
 bool Planner::advance() {
-  draft_ ? watch_training(*draft_) : guess();
+  watch_training();
+  if (!draft_) guess();
   if (!draft_ || draft_->sampling || (draft_->probe && !draft_->probe->done())) return false;
   Draft& draft = *draft_;
   while (!job_.plan && !draft.plan && draft.with_base && job_.base) {
@@ -148,12 +166,10 @@ bool Planner::advance() {
   if (!job_.plan) store(draft);
   if (!job_.plan) return false;
 
-  pb::SharedPlan shared;
-  *shared.mutable_models() = *models;
+  pb::SharedPlan shared = with_model();
   shared.set_splitters(job_.plan->splitters());
   if (job_.plan->uses_base() || keeps_hashes_for(job_.record) != 0)
     shared.set_secret(KeyedHash::new_secret());
-  shared.set_optimize_cpu(job_.record.spec().optimize_cpu());
   job_.budget.charge(planning_bytes(draft.source_set, shape(), draft.sizing, *job_.plan));
   if (job_.plan->joins_base() && job_.base)
     job_.budget.charge(joined_names_bytes(*job_.base, *job_.plan, job_.record.nodes()));

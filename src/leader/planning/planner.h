@@ -41,7 +41,8 @@ class Planner {
 
   void guess();
   void train(const pb::TrainModels& request);
-  void watch_training(const Draft& draft);
+  void watch_training();
+  pb::SharedPlan with_model() const;
   void size_and_train(Draft& draft);
   void take_sample(Draft& draft, const Reply& reply);
   void try_base(Draft& draft, const Base& base);

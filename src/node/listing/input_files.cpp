@@ -80,11 +80,8 @@ void check_tmpfs_contents(NodeContext& node, uint64_t job, const pb::SortSplits&
     refuse_changed((files.files() > 1 ? "one of " : "") + shortened(files.describe()));
 }
 
-Shares::Shares(const pb::SortSplits& command) {
-  if (command.input_kind() == pb::INPUT_LOCAL) return;
-  const Ids splits = to_ids(command.splits());
-  numbers.assign(splits.begin(), splits.end());
-  count = std::max(1U, command.split_count());
+Shares::Shares(const pb::SortSplits& command) : count(std::max(1U, command.split_count())) {
+  for (const uint64_t split : to_ids(command.splits())) numbers.push_back(split % count);
 }
 
 // Each file needs no check after it is read: if it changes meanwhile, it has the base's digest only if the

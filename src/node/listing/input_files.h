@@ -15,12 +15,12 @@ Listing list_new_files(NodeContext& node, uint64_t job, const pb::SortSplits& co
 // For a node that has read its share. Throws kBadInput if a shared file on tmpfs has other bytes than it had.
 void check_tmpfs_contents(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task);
 
-// Those of a listing that a command names. A node's own files are a single split.
+// Those of a listing that a command names. The splits of all nodes' own files are numbered through.
 struct Shares {
   explicit Shares(const pb::SortSplits& command);
 
-  std::vector<uint32_t> numbers = {0};
-  uint32_t count = 1;
+  std::vector<uint32_t> numbers;
+  uint32_t count;
 };
 
 // Of the known files, in the command's splits.

@@ -103,6 +103,7 @@ class Lister {
     listing.set_node(node_.self.node);
     listing.add_holders(node_.self.node);
     listing.set_files(files.files());
+    listing.set_megabytes(files.bytes() >> 20);
     listing.set_changes(files.changes());
     listing.set_names(shortened(files.describe()));
     listing.set_listed_ns(unix_ns());

@@ -14,6 +14,7 @@
 #include "node/listing/object_shares.h"
 #include "node/origin/packing_sort.h"
 #include "node/origin/removal_lists.h"
+#include "node/origin/stage.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
 
@@ -110,10 +111,26 @@ Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& ta
                             .bytes_are_cheap = bytes_are_cheap});
 }
 
+// Called once all is read. It checks the input, and says which splits and files that was.
+using Vouch = std::function<void(const Totals&, pb::SourceMetadata&)>;
+
+// The hashes are of all keys of the node, and so of the earlier stages too.
+void add_earlier_stages(NodeContext& node, uint64_t job, const pb::SortSplits& command,
+                        HashKeeper::Source& all) {
+  Ids splits = to_ids(command.splits());
+  for (const pb::FileInfo& other : node.store.infos(job, pb::KIND_SOURCE)) {
+    const Ids its = to_ids(other.source().splits());
+    if (std::ranges::find_first_of(its, splits) != its.end()) continue;
+    splits.insert(splits.end(), its.begin(), its.end());
+    all.totals += to_totals(other.source().input().totals());
+    std::ranges::move(node.store.open_runs(other.name()), std::back_inserter(all.runs));
+  }
+}
+
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
-                 InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
-                 const std::function<void(const Totals&)>& vouch, const Listing* files = nullptr,
-                 const KeptHashes* kept = nullptr) {
+                 InputPieces pieces, uint64_t expected_bytes, const Vouch& vouch,
+                 const Listing* files = nullptr, const KeptHashes* kept = nullptr) {
+  pb::SourceMetadata metadata;
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading;
   reading.max_window_bytes = node.limits.window_bytes;
@@ -146,18 +163,19 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     digester.keep(job);
     if (files != nullptr && !command.secret().empty())
       note_object_shares(*files, command, digests_of_source(node, job, command.source()), task, metadata);
-    *metadata.mutable_splits() = command.splits();
     *summary.mutable_totals() = to_message(totals);
   };
   const auto keep_hashes = [&](const Totals& totals) {
-    if (command.keep_for() == 0) return;
-    node.kept_hashes.hold(
-        job, {command.keep_for(), metadata.has_sifted() ? command.sift_by_job() : command.extends_job(),
-              totals, command.extends_job() != 0, node.store.open_runs(name)});
+    if (command.keep_for() == 0 || task.has_sequel) return;
+    HashKeeper::Source all{command.keep_for(),
+                           metadata.has_sifted() ? command.sift_by_job() : command.extends_job(), totals,
+                           command.extends_job() != 0, node.store.open_runs(name)};
+    add_earlier_stages(node, job, command, all);
+    node.kept_hashes.hold(job, std::move(all));
   };
   if (!sieve && should_pack(command, expected_bytes)) {
     return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
-      vouch(totals);
+      vouch(totals, metadata);
       describe(totals);
       return metadata;
     }));
@@ -168,7 +186,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   Runs runs = sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache},
                          write_backs, sampler);
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
-  vouch(runs.totals);
+  vouch(runs.totals, metadata);
   const Draft dropped(node.store.draft_path());
   if (sieve) *metadata.mutable_sifted() = sieve->finish(File::create(dropped.path()));
   const Totals known = sieve ? sieve->known() : Totals();
@@ -201,22 +219,23 @@ InputPieces stoppable(InputPieces pieces, const Task& task) {
   };
 }
 
-void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
+void sort_files(NodeContext& node, uint64_t job, pb::SortSplits command, const Task& task) {
   const Listing files = list_new_files(node, job, command);
-  const Shares split(command);
-  const std::vector<uint32_t>& shares = split.numbers;
-  const uint32_t count = split.count;
-  pb::SourceMetadata metadata;
-  const ListedPieces pieces = files.pieces(shares, count);
-  while (const std::optional<ListedPiece> piece = pieces())
-    metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
-  const auto vouch = [&](const Totals&) {
-    files.check_unchanged(shares, count);
-    check_tmpfs_contents(node, job, command, task);
-  };
+  const Shares given(command);
+  const uint64_t given_bytes = files.bytes() / given.count * given.numbers.size();
   const auto sort = [&](const KeptHashes* kept) {
-    sort_pieces(node, job, command, task, stoppable(files.shares(shares, count), task),
-                files.bytes() / count * shares.size(), metadata, vouch, &files, kept);
+    Stage stage(command, task, given_bytes, node.limits.threads);
+    const auto vouch = [&](const Totals&, pb::SourceMetadata& metadata) {
+      *metadata.mutable_splits() = *command.mutable_splits() = stage.splits();
+      const Shares read(command);
+      const ListedPieces pieces = files.pieces(read.numbers, read.count);
+      while (const std::optional<ListedPiece> piece = pieces())
+        metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
+      files.check_unchanged(read.numbers, read.count);
+      check_tmpfs_contents(node, job, command, task);
+    };
+    sort_pieces(node, job, command, task, stoppable(stage.pieces(files, given.numbers, given.count), task),
+                stage.expected_bytes(), vouch, &files, kept);
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
     const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
@@ -243,17 +262,24 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   for (const auto& [load, ids] : command.more_chunks()) {
     for (const uint64_t id : to_ids(ids)) chunks.push_back(file_name(load, pb::KIND_CHUNK, id));
   }
+  Stage stage(command, task, command.expected_bytes(), node.limits.threads);
   size_t next = 0;
   const InputPieces pieces = [&]() -> std::optional<InputPiece> {
-    if (next == chunks.size()) return std::nullopt;
+    if (!stage.reaches(next + 1)) return std::nullopt;
     const pb::FileName& name = chunks[next++];
     return InputPiece{.file = node.store.check_on_failure(name, [&] { return node.store.open(name); }),
                       .is_chunk = true};
   };
   try {
-    sort_pieces(node, job, command, task, pieces, command.expected_bytes(), {}, [&](const Totals& totals) {
-      if (totals.digest != command.expected_digest()) fail(Fault::kBadInput, "loaded input has changed");
-    });
+    sort_pieces(node, job, command, task, pieces, stage.expected_bytes(),
+                [&](const Totals& totals, pb::SourceMetadata& metadata) {
+                  *metadata.mutable_splits() = stage.splits();
+                  const uint64_t digest =
+                      task.has_sequel
+                          ? command.stage_digests().at(static_cast<int>(next / command.stage_splits()) - 1)
+                          : command.expected_digest();
+                  if (totals.digest != digest) fail(Fault::kBadInput, "loaded input has changed");
+                });
   } catch (const Error& error) {
     if (error.fault() != Fault::kBadInput && error.fault() != Fault::kDisk) throw;
     // Chunks are our own files, so this may be damage, and the other copy will do.

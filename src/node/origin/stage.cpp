@@ -1,0 +1,64 @@
+#include "node/origin/stage.h"
+
+#include "base/clock.h"
+
+namespace prefixsort {
+
+Stage::Stage(const pb::SortSplits& command, const Task& task, uint64_t all_bytes, unsigned threads)
+    : task_(task),
+      splits_(to_ids(command.splits())),
+      step_(command.stage_splits() == 0 ? splits_.size() : command.stage_splits()),
+      split_bytes_(static_cast<double>(all_bytes) / static_cast<double>(splits_.size())),
+      threads_(threads) {}
+
+size_t Stage::affordable_count() const {
+  constexpr double kStageMs = 60'000;
+  constexpr double kLeastReadMsPerByte = 2e-6;
+  constexpr double kSortMsPerByte = 3e-6;
+  const double split_ms = 1 + std::max(read_ms_per_split_, kLeastReadMsPerByte * split_bytes_) +
+                          (kSortMsPerByte * split_bytes_ / threads_);
+  const auto count = static_cast<size_t>(kStageMs / split_ms);
+  return count >= splits_.size() ? splits_.size() : std::max(count_, count / step_ * step_);
+}
+
+bool Stage::reaches(size_t count) {
+  if (count <= count_ || count_ == splits_.size() || task_.has_sequel) return count <= count_;
+  const auto read_ms = static_cast<double>(steady_ms() - task_.began_ms);
+  read_ms_per_split_ = std::max(read_ms_per_split_, read_ms / static_cast<double>(count_));
+  task_.has_sequel = affordable_count() == count_;
+  if (!task_.has_sequel) count_ = std::min(count_ + step_, splits_.size());
+  return count <= count_;
+}
+
+pb::IdSet Stage::splits() const {
+  return to_id_set(Ids(splits_.begin(), splits_.begin() + static_cast<ptrdiff_t>(count_)));
+}
+
+uint64_t Stage::expected_bytes() const {
+  return static_cast<uint64_t>(split_bytes_ * static_cast<double>(affordable_count()));
+}
+
+InputPieces Stage::pieces(const Listing& files, std::vector<uint32_t> shares, uint32_t of) {
+  const auto from = [=, this, shares = std::move(shares)](size_t first) {
+    const auto taken = std::span(shares).first(count_).subspan(first);
+    return files.pieces({taken.begin(), taken.end()}, of);
+  };
+  auto next = [=, this, step = from(0)]() mutable {
+    std::optional<ListedPiece> piece = step();
+    for (size_t first = count_; !piece && reaches(first + 1); first = count_) piece = (step = from(first))();
+    return piece;
+  };
+  return [=, ahead = std::optional<ListedPiece>()]() mutable -> std::optional<InputPiece> {
+    std::optional<ListedPiece> piece = ahead ? std::exchange(ahead, std::nullopt) : next();
+    if (!piece) return std::nullopt;
+    while (piece->end != UINT64_MAX) {
+      ahead = next();
+      if (!ahead || ahead->file.path != piece->file.path || ahead->begin != piece->end) break;
+      piece->end = ahead->end;
+      ahead.reset();
+    }
+    return files.open(*piece);
+  };
+}
+
+}  // namespace prefixsort
