@@ -48,8 +48,9 @@ But they were far from half done. These are tails in largest ranges, over 20 see
 | All, less the time since the last range ended | 1.57, 1.77 | 45 | 26 |
 | **All, less half of what it takes a usual node** | 1.54, 1.66 | 45 | 5 |
 
-The last rule is the commit "Expect a slow owner to have more than half of its ranges left", and was undone. With it, `AStragglerThatTheBudgetCannotReplaceIsWaitedFor` fails: the slow origin
-is replaced when two ranges are left. Applying the rule only to owners that have finished a range did not help. So the tail's test stays marked as an open bug.
+The last rule was undone once. With it, `AStragglerThatTheBudgetCannotReplaceIsWaitedFor` failed: the slow origin was replaced when two ranges were left, as the budget could pay by then.
+Applying the rule only to owners that have finished a range did not help. The fault was in the replacing, which repeats a node's whole sort to spare it two slices.
+It now waits while the last few ranges keep ending.
 
 ## What stayed, and what went
 

@@ -126,6 +126,9 @@ void JobMachine::replace_slow_origin() {
   const NodeHealth& health = scheduler_->health();
   const int64_t wait_ms = silence_limit_ms(nodes) * 3 / 4;
   if (!health.holdup_is_slow(wait_ms) && health.held_up_ms() < 3 * wait_ms) return;
+  // A whole sort is not repeated for the last few slices, unless they have stopped coming.
+  const bool is_nearly_done = !scheduler_->needs_source_set() && 4 * owners().size() <= nodes;
+  if (is_nearly_done && job_.now_ms() - progressed_ms_ < 3 * wait_ms) return;
   const NodeId origin = health.holdup();
   if (job_.picker.slow(origin) || job_.picker.slow_nodes().size() > nodes / 16) return;
   const std::optional<size_t> splits = sourcing_.splits_to_replace(origin);

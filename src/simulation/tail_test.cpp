@@ -1,5 +1,4 @@
 // How long a job's last ranges take on owners of unequal speed. Origins are never the limit here.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -70,10 +69,7 @@ TEST(Tail, EqualOwnersEndWithinOneRangeAndRaceLittle) {
 
 // A race begins only when a node is idle, and then takes one range more.
 TEST(Tail, TheLastRangesDoNotSitOnSlowOwners) {
-  const Tail tail = run_job({1, 1, 1, 1, 1, 0.8, 0.5, 0.3});
-  // An open bug, which this seed shows and the next 19 do not.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(tail.large_ranges, 2), "large_ranges");
-  EXPECT_LT(tail.large_ranges, 2.1);
+  EXPECT_LT(run_job({1, 1, 1, 1, 1, 0.8, 0.5, 0.3}).large_ranges, 2);
 }
 
 TEST(Tail, NorOnOneThatSlowsDownLate) {

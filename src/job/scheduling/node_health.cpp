@@ -136,10 +136,11 @@ double NodeHealth::ms_per_weight(NodeId node) const {
          (owner.done_weight() + range_weight);
 }
 
+// Open ranges have had half the time that they usually take, which leaves a slow node more than half to do.
 // A node that has stopped making progress is likely to need as long again.
 double NodeHealth::busy_for_ms(NodeId node, uint64_t weight) const {
-  const Owner& owner = owners_[node];
-  return std::max(real(weight) / 2 * ms_per_weight(node), real(stalled_ms(owner)));
+  const double left_ms = real(weight) * (ms_per_weight(node) - (usual_ms_per_weight_ / 2));
+  return std::max(left_ms, real(stalled_ms(owners_[node])));
 }
 
 // A small range makes as many calls as a large one.
