@@ -354,6 +354,8 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       });
       return true;
     case pb::Request::kSortSplits:
+      if (const std::string& plan = request->sort_splits().early_plan(); !plan.empty())
+        context_.plans.put(job, 0, plan);
       sorting_.post([=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
         sort(call, request->sort_splits(), task);
       });

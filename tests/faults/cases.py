@@ -14,6 +14,7 @@ from . import (
     modelled,
     moving,
     one_machine,
+    overlapped,
     queued,
     racks,
     replacing,
@@ -42,6 +43,6 @@ CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained
 CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
 SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES | unsynced.CASES
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
-SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES
+SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES | overlapped.CASES
 CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

@@ -5,7 +5,8 @@
 //   synced/INODE   a file's bytes, or a folder's lines of "KIND INODE NAME", as of its last fsync
 //   links/INODE    a hard link to each file that such a line names, so that it can be brought back
 //   full, failing, slow, forgetful    while one exists, the disk is like that
-//   trap           a text: a write that holds it, or an fsync of a path that does, waits while this exists
+//   trap           a text: a write that holds it, or an fsync of a path that does, waits while this exists.
+//                  So does a long read of a path that starts as the text does after "read "
 //   sprung         made when the trap catches something
 #include <dirent.h>
 #include <fcntl.h>
@@ -15,6 +16,7 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <mutex>
 #include <set>
@@ -123,5 +125,11 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t 
     }
   }
   return ::syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+}
+
+extern "C" ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  if (size >= 256 << 10 && ordered("trap") && read_all(state("trap")).starts_with("read "))
+    pass_trap("read " + std::filesystem::read_symlink(handle_of(descriptor)).string());
+  return ::syscall(SYS_pread64, descriptor, bytes, size, offset);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -265,7 +265,7 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   Stage stage(command, task, command.expected_bytes(), node.limits.threads);
   size_t next = 0;
   const InputPieces pieces = [&]() -> std::optional<InputPiece> {
-    if (!stage.reaches(next + 1)) return std::nullopt;
+    if (!stage.has_split(next)) return std::nullopt;
     const pb::FileName& name = chunks[next++];
     return InputPiece{.file = node.store.check_on_failure(name, [&] { return node.store.open(name); }),
                       .is_chunk = true};

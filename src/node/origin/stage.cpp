@@ -13,21 +13,30 @@ Stage::Stage(const pb::SortSplits& command, const Task& task, uint64_t all_bytes
 
 size_t Stage::affordable_count() const {
   constexpr double kStageMs = 60'000;
-  constexpr double kLeastReadMsPerByte = 2e-6;
   constexpr double kSortMsPerByte = 3e-6;
-  const double split_ms = 1 + std::max(read_ms_per_split_, kLeastReadMsPerByte * split_bytes_) +
-                          (kSortMsPerByte * split_bytes_ / threads_);
+  const double split_ms = 1e-3 + read_ms_per_split_ + (kSortMsPerByte * split_bytes_ / threads_);
   const auto count = static_cast<size_t>(kStageMs / split_ms);
   return count >= splits_.size() ? splits_.size() : std::max(count_, count / step_ * step_);
 }
 
-bool Stage::reaches(size_t count) {
-  if (count <= count_ || count_ == splits_.size() || task_.has_sequel) return count <= count_;
-  const auto read_ms = static_cast<double>(steady_ms() - task_.began_ms);
-  read_ms_per_split_ = std::max(read_ms_per_split_, read_ms / static_cast<double>(count_));
+void Stage::note_pace() {
+  constexpr double kGuessedMsPerByte = 5e-6;
+  read_ms_per_split_ = began_ms_ == 0
+                           ? kGuessedMsPerByte * split_bytes_
+                           : static_cast<double>(steady_ms() - began_ms_) / static_cast<double>(count_);
+  if (began_ms_ == 0) began_ms_ = steady_ms();
+}
+
+bool Stage::take_step() {
+  if (count_ == splits_.size() || task_.has_sequel) return false;
   task_.has_sequel = affordable_count() == count_;
   if (!task_.has_sequel) count_ = std::min(count_ + step_, splits_.size());
-  return count <= count_;
+  return !task_.has_sequel;
+}
+
+bool Stage::has_split(size_t index) {
+  note_pace();
+  return index < count_ || take_step();
 }
 
 pb::IdSet Stage::splits() const {
@@ -45,10 +54,11 @@ InputPieces Stage::pieces(const Listing& files, std::vector<uint32_t> shares, ui
   };
   auto next = [=, this, step = from(0)]() mutable {
     std::optional<ListedPiece> piece = step();
-    for (size_t first = count_; !piece && reaches(first + 1); first = count_) piece = (step = from(first))();
+    for (size_t first = count_; !piece && take_step(); first = count_) piece = (step = from(first))();
     return piece;
   };
-  return [=, ahead = std::optional<ListedPiece>()]() mutable -> std::optional<InputPiece> {
+  return [=, this, ahead = std::optional<ListedPiece>()]() mutable -> std::optional<InputPiece> {
+    note_pace();
     std::optional<ListedPiece> piece = ahead ? std::exchange(ahead, std::nullopt) : next();
     if (!piece) return std::nullopt;
     while (piece->end != UINT64_MAX) {

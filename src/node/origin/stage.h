@@ -12,22 +12,25 @@ class Stage {
  public:
   Stage(const pb::SortSplits& command, const Task& task, uint64_t all_bytes, unsigned threads);
 
-  // Takes another step if the sort has read all that it took, and there is time. Counts are of splits.
-  bool reaches(size_t count);
+  // For a sort that has read the splits before this one. Whether the stage has it too.
+  bool has_split(size_t index);
   pb::IdSet splits() const;
   uint64_t expected_bytes() const;
   // Those of the shares that it takes. A file is cut only where the stage ends. They refer to the stage.
   InputPieces pieces(const Listing& files, std::vector<uint32_t> shares, uint32_t of);
 
  private:
+  void note_pace();
   size_t affordable_count() const;
+  bool take_step();
 
   const Task& task_;
   const Ids splits_;
   const size_t step_;
   const double split_bytes_;
   const unsigned threads_;
-  double read_ms_per_split_ = 0;  // the most seen, since pieces are taken ahead of being read
+  int64_t began_ms_ = 0;
+  double read_ms_per_split_ = 0;
   size_t count_ = std::min(step_, splits_.size());
 };
 

@@ -4,7 +4,6 @@
 
 #include <fstream>
 
-#include "base/clock.h"
 #include "base/test_folder.h"
 
 namespace prefixsort {
@@ -18,7 +17,7 @@ Cuts cuts_of(const InputPieces& pieces) {
   return cuts;
 }
 
-TEST(Stage, ReadsExactlyTheSplitsThatItNamesAndFewerTheSlowerItIs) {
+TEST(Stage, ReadsExactlyTheSplitsThatItNamesAndFewerTheLargerTheyAre) {
   TestFolder folder;
   const Path root = folder.new_path();
   std::filesystem::create_directory(root);
@@ -28,16 +27,14 @@ TEST(Stage, ReadsExactlyTheSplitsThatItNamesAndFewerTheSlowerItIs) {
   const std::vector<uint32_t> shares = {0, 1, 2, 3, 5, 6, 7, 8, 9, 10, 11};
   pb::SortSplits command;
   *command.mutable_splits() = to_id_set({shares.begin(), shares.end()});
-  for (const auto [step, split_bytes, read_ms, count] :
-       std::vector<std::array<uint64_t, 4>>{{0, 1'000'000'000'000, 0, 11},
-                                            {1, 1000, 0, 11},
-                                            {1, 1'000'000'000'000, 0, 1},
-                                            {1, 2'200'000'000, 0, 5},
-                                            {2, 2'200'000'000, 0, 4},
-                                            {3, 1000, 60'000, 3}}) {
+  for (const auto [step, split_bytes, count] :
+       std::vector<std::array<uint64_t, 3>>{{0, 1'000'000'000'000, 11},
+                                            {1, 1000, 11},
+                                            {1, 1'000'000'000'000, 1},
+                                            {1, 3'400'000'000, 5},
+                                            {2, 3'400'000'000, 4}}) {
     command.set_stage_splits(step);
     Task task(1, 1);
-    task.began_ms = steady_ms() - static_cast<int64_t>(read_ms);
     Stage stage(command, task, split_bytes * shares.size(), 1);
     const Cuts cuts = cuts_of(stage.pieces(files, shares, 12));
     const Ids taken = to_ids(stage.splits());

@@ -1,0 +1,78 @@
+"""Faults while sources are open, so that the exchange overlaps the sort, and between a sort's stages."""
+
+import contextlib
+import time
+from random import Random
+
+from .client import Client
+from .faults import Fault, cut_off, fill_disk, kill_node, pause_node, power_loss_everywhere, strike
+from .inputs import Recipe, make_keys
+from .nemesis import caught_at
+from .record import PROGRESS_LIMIT_S, await_true
+from .scenarios import Scenario, expect, expect_table, follower, held
+from .seeded import lose_power_and_machine
+from .testbed import Testbed
+
+# A node sorts less than this in one pass.
+NODE_BYTES = 20 << 20
+# It is in every key file's footer, so a node that cannot write it keeps its source open.
+MAGIC = "PSKF"
+
+
+def struck(fault: Fault, aims_at_leader: bool, moment: str, kind: str) -> Scenario:
+    def play(bed: Testbed, client: Client) -> None:
+        make_keys(recipe := ("url", 1, NODE_BYTES * len(bed.nodes)))
+        victim = bed.leader() if aims_at_leader else follower(bed)
+        with contextlib.ExitStack() as active, contextlib.ExitStack() as holding:
+            job = client.submit("t", recipe, kind, "--mirror", "never", "--detach")["job"]
+            with caught_at(bed, "plan/", PROGRESS_LIMIT_S) as is_caught:
+                expect(is_caught, "the plan was not written")
+                if moment == "planning":
+                    active.enter_context(strike(bed, fault, victim, Random(1)))
+            if moment == "packing":
+                origin = follower(bed)
+                holding.enter_context(held([origin], MAGIC))
+                await_true(origin.disk.sprung, "a key file to be written", 0.003)
+                active.enter_context(strike(bed, fault, victim, Random(1)))
+            time.sleep(6)
+        bed.start(bed.nodes)
+        expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+        client.job("report", job)
+        client.await_everyone()
+        lose_power_and_machine(bed, client, (victim.machine + 1) % len(bed.machines), Random(1))
+        expect_table(client, "t", job)
+
+    return play
+
+
+def restarts_between_stages(bed: Testbed, client: Client) -> None:
+    """Its first file takes nearly a minute to read, which ends a stage."""
+    recipe: Recipe = ("padded", 1, 40 << 20)
+    origin = follower(bed)
+
+    def saved() -> set[str]:
+        return {path.name for path in origin.disk.files() if path.name.startswith("source-")}
+
+    with held([origin], f"read {client.folder_of(recipe)}"):
+        options = "--nodes", origin.name, "--mirror", "never", "--detach"
+        job = client.submit("t", recipe, "local", *options, holders=[origin], changes=("doubled",))["job"]
+        await_true(origin.disk.sprung, "the sort to begin")
+        time.sleep(58)
+    await_true(saved, "a stage to be saved", 0.002)
+    bed.kill([origin])
+    before = saved()
+    bed.start([origin])
+    expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+    expect(len(saved()) == 2 and before <= saved(), f"it had {before}, and now has {saved()}")
+    client.job("report", job)
+    expect_table(client, "t", job)
+
+
+FAULTS = (kill_node, pause_node, cut_off, fill_disk, power_loss_everywhere)
+CASES = {
+    f"overlapped_{moment}_{victim}_{fault.__name__}": struck(fault, victim == "leader", moment, kind)
+    for moment in ("planning", "packing")
+    for victim, kind in (("leader", "local"), ("origin", "shared"))
+    for fault in FAULTS
+}
+CASES["overlapped_stages"] = restarts_between_stages
