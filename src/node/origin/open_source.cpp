@@ -71,12 +71,16 @@ std::shared_ptr<const Plans::Loaded> OpenSource::plan(std::function<bool()> work
   for (OpenSources::State& state = all_.open_.at(to_key(name_));;) {
     task_.check();
     const auto [epoch, plan] = all_.plans_.latest(name_.job());
-    if (epoch != 0 || state.is_hurried || (plan && task_.has_sequel)) return plan;
     // The wait must end: the plan may need a sort that is queued behind one that waits likewise. A run
     // without splitters costs a little more to serve, and one without the model much more.
     const int64_t waited_ms = steady_ms() - began_ms;
-    if (waited_ms > least_wait_ms_ + (plan ? 0 : 2 * (began_ms - task_.began_ms))) {
-      log("plan_not_awaited", "the sort goes on without the plan after {} ms", waited_ms);
+    const int64_t read_ms = began_ms - task_.began_ms;
+    if (epoch != 0 || state.is_hurried || (plan && task_.has_sequel) ||
+        waited_ms > least_wait_ms_ + (plan ? 0 : 2 * read_ms)) {
+      log("input_read", "in {} ms; after {} ms more, the sort goes on with {}", read_ms, waited_ms,
+          epoch != 0 ? "the plan"
+          : plan     ? "only the model"
+                     : "no plan");
       return plan;
     }
     if (state.wants_preview && !state.preview) {
