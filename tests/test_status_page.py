@@ -66,6 +66,8 @@ def test_the_page_shows_a_real_cluster(browser, cluster):
     wait_for_text(browser, "headline", "4 of 4 nodes up")
     assert report["job"] in text_of(browser, "bytes") and "20,000 keys" in text_of(browser, "bytes")
     assert count(browser, ".bar .sort") == 1 and count(browser, ".columns > div") == 4
+    assert count(browser, ".timeline > div") == 4 and count(browser, ".timeline .ranges") > 0
+    assert "It was queued for" in text_of(browser, "times")
     assert "urls table mirrored 20,000" in text_of(browser, "tables")
     assert "as version 1." in text_of(browser, "bytes") and "Built on" not in text_of(browser, "bytes")
     assert browser.find_element(By.CSS_SELECTOR, "#tables td:nth-child(7)").text == "1"
@@ -96,6 +98,7 @@ def as_thousand_nodes(api, job):
     tables["tables"][0]["at_risk"] = 3
     report |= {"base_version": 6, "changed": {"added": 2000, "removed": 1000}, "files_reused": 40}
     report |= {"input_bytes": 1 << 30, "total_bytes": 1 << 25}
+    report |= {"stragglers": ["n8"], "longest_wait": {"cause": "the sort on n8", "seconds": 75}}
     ended = api.get(f"/v1/jobs/{job}")
     running = {"job": "1" * 12, "state": "running", "phase": "exchanging", "done": 2, "total": 5}
     running |= {"waiting_for": "keys from n777", "limited_by": "cores"}
@@ -117,6 +120,7 @@ def test_trouble_stands_out_among_a_thousand_nodes(browser, shared_cluster):
     for words in ["Built on version 6: 2,000 keys added and 1,000 removed. 40 files needed", "96.8% less"]:
         assert words in text_of(browser, "bytes")
     assert "exchanging 40%, waiting for keys from n777, limited by cores" in text_of(browser, "jobs")
+    assert "of 1 min 15 s: the sort on n8. Stragglers: n8." in text_of(browser, "times")
     assert count(browser, "#node-map .busy[data-name=n5]") == 1
     assert count(browser, "#node-map i") == count(browser, ".columns > div") == 1000
     assert [row.split()[0] for row in text_of(browser, "nodes").splitlines()[1:4]] == ["n399", "n799", "n777"]

@@ -113,17 +113,36 @@ Json keys_json(const pb::JobView& job) {
           {"crash_free", report.crashed().empty() && !report.crashed_unnamed()}};
 }
 
-Json work_json(const pb::Report& report) {
+Json names_json(const ClusterClient& client, const auto& nodes) {
+  Json names = Json::array();
+  for (const NodeId node : nodes) names.push_back(client.node_name(node));
+  return names;
+}
+
+Json phases_json(const pb::Report::NodeTimes& times) {
+  const auto span = [](const auto& ms) {
+    return ms.size() == 2 ? Json{to_seconds(ms[0]), to_seconds(ms[1])} : Json();
+  };
+  return {{"sorting", span(times.sorting_ms())}, {"ranges", span(times.ranges_ms())}};
+}
+
+Json work_json(const ClusterClient& client, const pb::Report& report) {
   const auto moment = [](int64_t ms) { return ms > 0 ? Json(to_seconds(ms)) : Json(); };
-  return {{"phases",
-           {{"sorted", moment(report.sorted_ms())},
-            {"planned", moment(report.planned_ms())},
-            {"mirrored", moment(report.mirrored_ms())}}},
-          {"ranges", report.ranges()},
-          {"ranges_kept", report.ranges_kept()},
-          {"races", report.races()},
-          {"tie_rounds", report.tie_rounds()},
-          {"coordinator_cpu_seconds", to_seconds(report.coordinator_cpu_ms())}};
+  return {
+      {"phases",
+       {{"started", moment(report.started_ms())},
+        {"listed", moment(report.listed_ms())},
+        {"sorted", moment(report.sorted_ms())},
+        {"planned", moment(report.planned_ms())},
+        {"mirrored", moment(report.mirrored_ms())}}},
+      {"limited_by", kBottleneckNames.at(report.bottleneck())},
+      {"stragglers", names_json(client, report.stragglers())},
+      {"longest_wait", {{"cause", report.longest_wait()}, {"seconds", to_seconds(report.longest_wait_ms())}}},
+      {"ranges", report.ranges()},
+      {"ranges_kept", report.ranges_kept()},
+      {"races", report.races()},
+      {"tie_rounds", report.tie_rounds()},
+      {"coordinator_cpu_seconds", to_seconds(report.coordinator_cpu_ms())}};
 }
 
 Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
@@ -136,6 +155,8 @@ Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
   }
   std::map<NodeId, pb::Report::NodeInput> inputs;
   for (const pb::Report::NodeInput& input : job.report().node_inputs()) inputs[input.node()] = input;
+  std::map<NodeId, pb::Report::NodeTimes> times;
+  for (const pb::Report::NodeTimes& one : job.report().node_times()) times[one.node()] = one;
   Json unknown = Json::array();
   Json per_node = Json::array();
   for (const auto& [node, usage] : nodes) {
@@ -149,6 +170,7 @@ Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
                         {"input_files", inputs[node].files()},
                         {"input_bytes", inputs[node].bytes()},
                         {"bytes", bytes_by_counter_json(usage.sent)},
+                        {"phases", phases_json(times[node])},
                         {"messages", usage.messages},
                         {"sample_bytes", usage.sample_bytes}});
   }
@@ -177,9 +199,8 @@ Json job_json(const ClusterClient& client, const pb::JobView& job) {
                {"total", job.total()},
                {"waiting_for", job.waiting_for()},
                {"limited_by", kBottleneckNames.at(job.bottleneck())},
-               {"stragglers", Json::array()}});
+               {"stragglers", names_json(client, job.stragglers())}});
   if (job.input_bytes() > 0) json["input_bytes"] = job.input_bytes();
-  for (const NodeId node : job.stragglers()) json["stragglers"].push_back(client.node_name(node));
   return json;
 }
 
@@ -199,9 +220,8 @@ Json report_json(const ClusterClient& client, const pb::JobView& job) {
   Json json = identity_json(job);
   json["options"] = options_json(job.record().spec());
   json.update(keys_json(job));
-  json["crashed"] = Json::array();
-  for (const NodeId node : job.report().crashed()) json["crashed"].push_back(client.node_name(node));
-  json.update(work_json(job.report()));
+  json["crashed"] = names_json(client, job.report().crashed());
+  json.update(work_json(client, job.report()));
   json.update(traffic_json(client, job));
   return json;
 }

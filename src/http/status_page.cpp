@@ -47,6 +47,11 @@ constexpr auto kFiles = std::to_array<WebFile>({
         kScript,
 #include "http/web/nodes.js.inc"
     },
+    {
+        "/times.js",
+        kScript,
+#include "http/web/times.js.inc"
+    },
 });
 
 }  // namespace

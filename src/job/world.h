@@ -52,6 +52,8 @@ struct World {
   std::vector<NodeView> nodes;
   uint64_t version = 1;
   CopySets copy_sets{};
+  // Among many nodes, leading is work enough. So the leader then gets no ranges, and no copies if others can.
+  NodeId spared = kNoNode;
   // These change without a new version.
   int64_t now_ms = 0;
   size_t running_jobs = 0;

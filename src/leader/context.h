@@ -22,6 +22,7 @@ struct LeaderContext {
   Inventories& inventories = registry.inventories();
   FileIndex& files = inventories.index();
   MemoryBudget memory{host, records, world, files};
+  std::map<size_t, std::map<NodeId, Traffic>> closing_prices{};  // see jobs/closing.cpp
   HiddenLists hidden{records, memory.limit_bytes() / 8};
 };
 

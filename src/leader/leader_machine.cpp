@@ -100,9 +100,10 @@ void LeaderMachine::leave_out_hung_nodes() {
 }
 
 void LeaderMachine::turn(int64_t now_ms) {
-  // Each turn goes through all nodes, so among many it serves a whole tick's news.
+  // Each turn goes through all nodes, so among many it serves a whole tick's news, unless no more is due.
   constexpr size_t kManyNodes = 200;
-  if (now_ms < next_expiry_ms_ && cluster_->nodes.size() > kManyNodes) return;
+  if (now_ms < next_expiry_ms_ && cluster_->nodes.size() > kManyNodes && context_.calls.open_calls() > 0)
+    return;
   if (now_ms >= next_expiry_ms_) {
     next_expiry_ms_ = now_ms + kLeaderTickMs;
     Liveness& liveness = context_.registry.liveness();

@@ -73,6 +73,13 @@ std::string MemoryBudget::describe_lack(uint64_t bytes) const {
       format_size(held_bytes() + bytes), format_size(limit_bytes()));
 }
 
+bool MemoryBudget::admits(const pb::JobSpec& spec, uint64_t bytes) const {
+  if (spec.keep() != 0 && std::cmp_less(spec.keep(), records_.table_or_empty(spec.table()).versions_size()))
+    return reserved_bytes_.empty() || fits_now(bytes);
+  check(bytes);
+  return fits_now(bytes);
+}
+
 void MemoryBudget::check(uint64_t bytes) const {
   if (stored_bytes() + bytes > limit_bytes()) fail(Fault::kFailed, "{}", describe_lack(bytes));
 }

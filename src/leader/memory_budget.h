@@ -42,6 +42,9 @@ class MemoryBudget {
   std::string describe_lack(uint64_t bytes) const;
   void check(uint64_t bytes) const;  // throws unless they fit once the running jobs have ended
 
+  // Does both for a job. One that leaves its table fewer versions may pass the limit, if it runs alone.
+  bool admits(const pb::JobSpec& spec, uint64_t bytes) const;
+
   void reserve(uint64_t job, uint64_t bytes) { reserved_bytes_[job] += bytes; }
   void release(uint64_t job) { reserved_bytes_.erase(job); }
 

@@ -79,7 +79,8 @@ uint64_t Records::memory_bytes_of(std::string_view key, uint64_t value_bytes) {
   if (key.starts_with("job/")) return kJobBytes + (2 * value_bytes);
   if (key.starts_with("appended/")) return kEntryBytes + (4 * value_bytes);
   // A kept version has these parsed too.
-  if (key.starts_with("manifest/") || key.starts_with("chunks/")) return kRepairerBytes + (6 * value_bytes);
+  if (key.starts_with("manifest/") || key.starts_with("layer/") || key.starts_with("chunks/"))
+    return kRepairerBytes + (6 * value_bytes);
   return kEntryBytes + ((key.starts_with("plan/") || key.starts_with("table/") ? 3 : 1) * value_bytes);
 }
 

@@ -97,6 +97,7 @@ void Node::run() {
       backlog_.age(tick.count());
       loaders_.look();
       gate_.tick();
+      bundles_.reply_if_stalled(steady_ms(), heartbeat_ms(context_.cluster.get()->nodes.size()));
       catalog_.poll_keepers();
       membership_.send_heartbeat();
     });
@@ -151,6 +152,7 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   pb::Inventory inventory = context_.store.inventory(request.since());
   if (request.since() != 0) return inventory;
   const Ids open_jobs(request.open_jobs().begin(), request.open_jobs().end());
+  bundles_.drop_all({.error = Error(Fault::kCancelled, "the leader has lost track of the commands")});
   context_.tasks.cancel_all(open_jobs);
   context_.plans.forget_all_but(open_jobs);
   context_.kept_hashes.forget_all_but(open_jobs);
@@ -216,6 +218,7 @@ void Node::serve(Call call, const std::shared_ptr<pb::Request>& request) {
     if (request->epoch() != 0) check_epoch(request->epoch(), call->from.node);
     call = orders_.admit(*request, call);
     if (!call) return;
+    if (request->has_bundle()) return serve_bundle(call, *request);
     if (!call->charge.bookkeeping) context_.accounts.open(call->charge.job);
     const auto route = [this, request](const Call& asking) {
       if (!lookups_.route(asking, request) && !route_peer_request(asking, request) &&
@@ -230,6 +233,31 @@ void Node::serve(Call call, const std::shared_ptr<pb::Request>& request) {
   } catch (const std::exception& error) {
     call->refuse({fault_of(error), error.what()});
   }
+}
+
+// Its commands have no connection, so their outcomes carry no heartbeats.
+void Node::serve_bundle(const Call& call, const pb::Request& request) {
+  const auto more_updates = context_.puller.expect(&request);
+  bundles_.take(
+      request, [call](Reply reply) { call->pass_on(std::move(reply)); },
+      [&](const pb::Request& command, Bundles::Respond end) {
+        serve(make_incoming(call->from, call->charge, {}, std::move(end)),
+              std::make_shared<pb::Request>(command));
+      });
+}
+
+// Updates with only keys to add all start at once, and should ask each origin in one call.
+void Node::start_attempt(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  const pb::RunRange& command = request->run_range();
+  const auto task = context_.tasks.add_attempt(command, call);
+  const bool joins_others = command.update().extends_base() && context_.limits.lets_ranges_wait;
+  ranges_.post([this, request, &command, task, job = call->charge.job, awaiting = std::weak_ptr(call),
+                expected = joins_others ? context_.puller.expect(task.get()) : nullptr] {
+    context_.accounts.begin_range(job, command.range());
+    pb::RangeOutcome outcome = run_range(context_, job, command, *task, *task->budget);
+    if (const Call awaited = awaiting.lock()) membership_.add_heartbeat(*awaited, outcome);
+    context_.tasks.finish_attempt(*task, outcome);
+  });
 }
 
 // The leader deletes only what a node has listed, so another catalogue's folder is never listed.
@@ -444,14 +472,7 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
   const uint64_t job = call->charge.job;
   switch (request->body_case()) {
     case pb::Request::kRunRange:
-      ranges_.post([=, this, task = context_.tasks.add_attempt(request->run_range(), call),
-                    awaiting = std::weak_ptr(call)] {
-        const pb::RunRange& command = request->run_range();
-        context_.accounts.begin_range(job, command.range());
-        pb::RangeOutcome outcome = run_range(context_, job, command, *task, *task->budget);
-        if (const Call awaited = awaiting.lock()) membership_.add_heartbeat(*awaited, outcome);
-        context_.tasks.finish_attempt(*task, outcome);
-      });
+      start_attempt(call, request);
       return true;
     case pb::Request::kAwaitRange:
       context_.tasks.await(request->await_range(), call);

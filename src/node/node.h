@@ -11,6 +11,7 @@
 #include "node/uploads/backlog.h"
 #include "node/uploads/loader_witness.h"
 #include "node/uploads/upload_watch.h"
+#include "protocol/bundles.h"
 
 namespace prefixsort {
 
@@ -35,6 +36,8 @@ class Node {
   void give_back_memory();
   void receive(const Call& call);
   void serve(Call call, const std::shared_ptr<pb::Request>& request);
+  void serve_bundle(const Call& call, const pb::Request& request);
+  void start_attempt(const Call& call, const std::shared_ptr<const pb::Request>& request);
   void answer_inventory(const Call& call, const pb::GetInventory& request);
   void check_epoch(uint64_t epoch, NodeId sender);
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
@@ -60,6 +63,7 @@ class Node {
   Membership membership_{context_, catalog_, config_sync_};
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
+  Bundles bundles_;
   UploadWatch uploads_{context_};
   LoaderWitness loaders_;
   Backlog backlog_{context_.name};

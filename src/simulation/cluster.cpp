@@ -16,6 +16,13 @@ bool is_traced() {
   return traced;
 }
 
+std::vector<pb::FileName> deleted_by(const pb::Request& request) {
+  std::vector names(request.delete_files().names().begin(), request.delete_files().names().end());
+  for (const pb::Request& command : request.bundle().requests())
+    std::ranges::copy(command.delete_files().names(), std::back_inserter(names));
+  return names;
+}
+
 class SimulatedCall : public Incoming {
  public:
   explicit SimulatedCall(Network::Callback done) : done_(std::move(done)) {}
@@ -171,6 +178,9 @@ void SimulatedCluster::tick(size_t number) {
   read_sockets();
   watch_leader();
   if (!leader_ && time_.now_ms() >= next_election_ms_) elect(static_cast<NodeId>(time_.below(nodes_.size())));
+  for (auto& [node, bundles] : bundles_) {
+    if (nodes_[node].answers()) bundles.reply_if_stalled(time_.now_ms(), heartbeat_ms(nodes_.size()));
+  }
   const size_t ticks = heartbeat_ticks();
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (number == 0) ticks_to_heartbeat_[node] = node % ticks;
@@ -296,8 +306,12 @@ void SimulatedCluster::call_node(NodeId node, const std::string& bytes, CallOpti
                       .request = parse<pb::Request>(bytes),
                       .counter = charge.counter,
                       .repeated = charge.repeated};
-  if (!command.request.has_repeated_for()) hooks_.called(charge.job, command);
-  for (const pb::FileName& name : command.request.delete_files().names()) {
+  if (!command.request.has_repeated_for()) {
+    hooks_.called(charge.job, command);
+    for (const pb::Request& request : command.request.bundle().requests())
+      hooks_.called(charge.job, {node, request, charge.counter, kNoNode, charge.repeated});
+  }
+  for (const pb::FileName& name : deleted_by(command.request)) {
     newly_doomed_.push_back({node, name});
     if (is_traced())
       env_->log("delete", "on n{}: job {}, kind {}, {:x}", node, name.job(), static_cast<int>(name.kind()),
@@ -343,10 +357,25 @@ void SimulatedCluster::arrive(NodeId node, uint64_t life, uint64_t job, pb::Requ
     return;
   }
   if (request.has_get_inventory() && request.get_inventory().since() == 0 &&
-      request.epoch() >= nodes_[node].epoch)
+      request.epoch() >= nodes_[node].epoch) {
     doomed_[node].clear();
-  for (const pb::FileName& name : request.delete_files().names()) doomed_[node].erase(to_key(name));
+    if (bundles_.contains(node)) bundles_[node].drop_all({.error = Error(Fault::kCancelled, "called off")});
+  }
+  for (const pb::FileName& name : deleted_by(request)) doomed_[node].erase(to_key(name));
+  if (request.has_bundle() && !request.has_repeated_for()) return serve_bundle(node, job, request, respond);
   nodes_.serve(node, job, std::move(request), std::move(respond));
+}
+
+void SimulatedCluster::serve_bundle(NodeId node, uint64_t job, const pb::Request& request,
+                                    const Network::Callback& respond) try {
+  bundles_[node].take(request, respond, [&](pb::Request command, const Network::Callback& end) {
+    command.set_epoch(request.epoch());
+    nodes_.serve(node, job, std::move(command), [this, node, end](const Reply& reply) {
+      reply.outage == Outage::kNone ? end(reply) : bundles_[node].drop_all(reply);
+    });
+  });
+} catch (const Error& error) {
+  respond({.error = error});
 }
 
 void SimulatedCluster::read_sockets() {

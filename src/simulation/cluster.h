@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "leader/leader_machine.h"
+#include "protocol/bundles.h"
 #include "simulation/nodes.h"
 #include "simulation/strain.h"
 
@@ -83,6 +84,7 @@ class SimulatedCluster {
                    Network::Callback done);
   void call_node(NodeId node, const std::string& bytes, CallOptions options, Network::Callback done);
   void arrive(NodeId node, uint64_t life, uint64_t job, pb::Request request, Network::Callback respond);
+  void serve_bundle(NodeId node, uint64_t job, const pb::Request& request, const Network::Callback& respond);
   void wait(int64_t delay_ms, const std::function<void()>& then);
   void reach_leader(NodeId from, const std::function<void()>& then);
   bool is_broken(NodeId node) const;
@@ -120,6 +122,7 @@ class SimulatedCluster {
   std::vector<std::set<FileKey>> doomed_;                          // by node
   std::map<NodeId, std::vector<std::function<void()>>> unread_;    // requests, by paused nodes
   std::vector<PlacedFile> newly_doomed_;
+  std::map<NodeId, Bundles> bundles_;
   std::deque<std::string> log_;
   unsigned losses_ = 0;
 };

@@ -34,13 +34,14 @@ class SmallLeader {
   }
 
   // Of keys that could do with a range for each bucket.
-  uint64_t submit(const std::string& table, uint64_t buckets) {
+  uint64_t submit(const std::string& table, uint64_t buckets, uint32_t keep = 0) {
     const uint64_t job = ++last_job_;
     Buckets keys;
     for (uint64_t bucket = 0; bucket < buckets; ++bucket) keys[bucket] = {1 << 20, 64 << 20, job};
     nodes.set_input(job, {{keys}, 64 * nodes.size(), 0.3});
     pb::JobSpec spec = spec_of(pb::INPUT_SHARED);
     spec.set_table(table);
+    spec.set_keep(keep);
     cluster.submit(job, spec, [=, this](const Reply& reply) {
       if (reply.error) errors[job] = reply.error->what();
     });
@@ -111,6 +112,16 @@ TEST(LeaderMemory, ATableIsCutSoThatItsLaterNightsFit) {
   EXPECT_GT(small.ranges(10), 1500);
   EXPECT_LE(small.cluster.take_most_memory_bytes(), kLimitBytes + (64 << 10));
   EXPECT_LE(small.depose_and_weigh(), kLimitBytes);
+}
+
+TEST(LeaderMemory, AFullLeaderTakesAJobThatKeepsFewerVersions) {
+  SmallLeader small(8);
+  std::string error;
+  for (int night = 0; error.empty() && night < 30; ++night)
+    error = small.finish(small.submit("table", 20'000, 30));
+  EXPECT_NE(error.find("keep fewer versions"), std::string::npos) << error;
+  EXPECT_EQ(small.finish(small.submit("table", 20'000, 2)), "");
+  EXPECT_EQ(small.finish(small.submit("table", 20'000)), "");
 }
 
 TEST(LeaderMemory, JobsThatDoNotFitTogetherTakeTurns) {

@@ -8,14 +8,15 @@
 namespace prefixsort {
 namespace {
 
-enum class Night : uint8_t { kRewritten, kAppended, kMerged, kUnchanged, kAllNew, kFromScratch };
+enum class Night : uint8_t { kRewritten, kAppended, kMerged, kUnchanged, kAllNew, kFromScratch, kTinyMerge };
 
 // How often each thing has happened, over all seeds.
 using Tallies = std::map<std::string, size_t>;
 
 class Chain {
  public:
-  Chain(uint64_t seed, Tallies& seen) : seen_(seen), time_(seed) {
+  Chain(uint64_t seed, Tallies& seen, bool has_tiny_merges = false)
+      : seen_(seen), has_tiny_merges_(has_tiny_merges), time_(seed) {
     nodes_.set_costs({0, 5, 400, 100, 300, count_ % 3 == 0 ? 2000 : 100});
     cluster_.set_jitter(time_.below(2) == 0 ? 0 : 20);
   }
@@ -28,6 +29,12 @@ class Chain {
       time_.after(time_.between_ms(0, kSpanMs), [this] { act(); });
     for (uint64_t left = time_.below(9); left > 0; --left)
       time_.after(time_.between_ms(0, kSpanMs), [this] { strike(); });
+    for (uint64_t left = has_tiny_merges_ ? 12 : 0; left > 0; --left) {
+      time_.after(time_.between_ms(0, kSpanMs), [this] {
+        ++acts_;
+        submit(Night::kTinyMerge);
+      });
+    }
     // Readers go on for a while, and then their pins must lapse.
     const int64_t limit_ms = kSpanMs + (2 * RandomFaults::kLongestMs) + kReadingMs + kPinMs + 120'000;
     std::string mess = "the chain has not ended";
@@ -76,6 +83,7 @@ class Chain {
       return time_.below(4) == 0 ? new_keys(64, 40 * bucket_bytes) : new_keys(16, bucket_bytes / 4);
     };
     if (night == Night::kMerged) return {additions()};
+    if (night == Night::kTinyMerge) return {new_keys(time_.below(2) == 0 ? 128 : 16, 60)};
     if (night == Night::kAppended) files_.push_back(additions());
     if (night == Night::kRewritten) {
       for (const auto& [bucket, totals] : new_keys(16, bucket_bytes)) files_.front()[bucket] = totals;
@@ -90,7 +98,7 @@ class Chain {
   void submit(Night night) {
     const uint64_t id = 100 + jobs_.size();
     const std::vector<Buckets> files = files_for(night);
-    Job& job = jobs_[id] = {.merge = night == Night::kMerged};
+    Job& job = jobs_[id] = {.merge = night == Night::kMerged || night == Night::kTinyMerge};
     for (const Buckets& file : files) add_buckets(job.input, file);
     nodes_.set_input(id, {files, uint64_t{64} * count_, 0.3});
     pb::JobSpec spec = spec_of(pb::INPUT_SHARED);
@@ -219,6 +227,12 @@ class Chain {
                                      : "rewritten nights"];
     seen_["bases given up"] += setting.base && record.base_job() == 0 ? 1 : 0;
     seen_["shared segments"] += machine.scheduler()->shared_segments().size();
+    const size_t layers = load_version(cluster_.records(), record.id()).manifest.layers().size();
+    if (setting.plan && setting.plan->has_gaps()) {
+      ++seen_[setting.inherited ? "inherited gaps" : "gaps"];
+      ++seen_[layers == 1 ? "joined manifests" : (layers == 2 ? "two layers" : "more layers")];
+    }
+    seen_["layers of dead versions"] += cluster_.records().jobs_with("layer").size();
     seen_["inherited updates"] += setting.inherited && record.base_job() != 0 ? 1 : 0;
   }
 
@@ -268,6 +282,12 @@ class Chain {
       return "too many versions are kept";
     if (std::ssize(cluster_.records().jobs_with("plan")) != table().versions_size())
       return "a dead job's plan is kept";
+    Ids layers = cluster_.records().jobs_with("layer");
+    for (const pb::Table::Version& version : table().versions()) {
+      const StoredVersion stored = load_version(cluster_.records(), version.job());
+      for (const Manifest::Layer& layer : stored.manifest.layers()) std::erase(layers, layer.job);
+    }
+    if (!layers.empty()) return "a layer is kept that no manifest needs";
     for (NodeId node = 0; node < count_; ++node) {
       for (const auto& [file, info] : nodes_[node].disk.files()) {
         const bool is_needed = segments.contains(file) || info.name().kind() == pb::KIND_LAYER ||
@@ -287,6 +307,7 @@ class Chain {
   };
 
   Tallies& seen_;
+  const bool has_tiny_merges_;
   Timeline time_;
   const uint32_t count_ = 3 + time_.below(6);
   const uint32_t keep_ = 1 + time_.below(3);
@@ -316,7 +337,7 @@ INSTANTIATE_TEST_SUITE_P(Simulation, ChainsOfNights, testing::Range(uint64_t{0},
 
 TEST_P(ChainsOfNights, EveryVersionIsRightAndSafeAndThenClearedAway) {
   Tallies seen;
-  for_each_seed(500, [&](uint64_t seed) {
+  for_each_seed(750, [&](uint64_t seed) {
     if (seed % kShards == GetParam()) Chain(seed, seen).run();
   });
   for (const char* event : {"first nights", "rewritten nights", "appended nights", "merges", "bases given up",
@@ -324,6 +345,16 @@ TEST_P(ChainsOfNights, EveryVersionIsRightAndSafeAndThenClearedAway) {
                             "cancellations", "readers of dropped versions"})
     EXPECT_GT(seen[event], 2U) << "the chains no longer lead to " << event;
   for (const auto& [event, count] : seen) RecordProperty(event, static_cast<int>(count));
+}
+
+TEST_P(ChainsOfNights, SoAreThoseOfMergesThatLeaveMostRangesAlone) {
+  Tallies seen;
+  for_each_seed(250, [&](uint64_t seed) {
+    if (seed % kShards == GetParam()) Chain(seed, seen, true).run();
+  });
+  for (const char* event :
+       {"gaps", "inherited gaps", "joined manifests", "more layers", "layers of dead versions"})
+    EXPECT_GT(seen[event], 2U) << "the chains no longer lead to " << event;
 }
 
 }  // namespace

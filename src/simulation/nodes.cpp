@@ -3,6 +3,7 @@
 #include "base/keyed_hash.h"
 #include "format/key_block.h"
 #include "protocol/segment_names.h"
+#include "strings/lcp.h"
 
 namespace prefixsort {
 namespace {
@@ -43,12 +44,16 @@ pb::Sample take_sample(const Buckets& keys, const pb::TakeSample& request) {
   return sample;
 }
 
-pb::KeyPage first_key(const Buckets& keys, const std::string& from) {
+pb::KeyPage read_keys(const Buckets& keys, const pb::ReadKeys& request) {
   pb::KeyPage page;
-  const auto found = keys.lower_bound(bucket_from(from));
+  auto found = keys.lower_bound(bucket_from(request.bounds().from()));
   if (found == keys.end()) return page;
-  BlockEncoder block(1);
-  block.add({key_of_bucket(found->first)});
+  BlockEncoder block(std::min(request.max_bytes(), 100U));
+  for (std::string last; found != keys.end() && (block.is_empty() || !block.is_full()); ++found) {
+    const std::string key = key_of_bucket(found->first);
+    block.add({key, static_cast<uint32_t>(common_prefix(key, std::exchange(last, key)))});
+  }
+  if (found != keys.end()) page.set_next(key_of_bucket(found->first));
   block.finish_block(Codec::kLight, *page.mutable_block());
   return page;
 }
@@ -128,8 +133,8 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
     case pb::Request::kReadKeys: {
       const pb::FileName& name = open(node, request.read_keys().name()).name();
       const std::optional<Buckets>& sorted = jobs_.at(job).sorted;
-      return first_key(name.kind() == pb::KIND_SOURCE && sorted ? *sorted : keys_in(name),
-                       request.read_keys().bounds().from())
+      return read_keys(name.kind() == pb::KIND_SOURCE && sorted ? *sorted : keys_in(name),
+                       request.read_keys())
           .SerializeAsString();
     }
     case pb::Request::kProveBase: {

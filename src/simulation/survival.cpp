@@ -49,10 +49,10 @@ Disks SurvivalJudge::disks() const {
 
 std::vector<FileKey> SurvivalJudge::segments_of(uint64_t job) const {
   std::vector<FileKey> segments;
-  const auto manifest = cluster_.records().get<pb::Manifest>("manifest", job).value_or(pb::Manifest());
-  for (const pb::Manifest::Range& range : manifest.ranges()) {
-    if (range.parts() > 0)
-      segments.emplace_back(range.job() != 0 ? range.job() : job, pb::KIND_SEGMENT, range.attempt(), 0);
+  if (!cluster_.records().has("manifest", job)) return segments;
+  const StoredVersion version = load_version(cluster_.records(), job);
+  for (size_t range = 0; range < version.items(); ++range) {
+    if (version.range(range).parts() > 0) segments.push_back(to_key(version.file(range)));
   }
   return segments;
 }

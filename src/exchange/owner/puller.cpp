@@ -29,15 +29,29 @@ void Puller::Update::hold_back(Pull& pull) const {
   if (computes_) pull.held_until_ms_ = steady_ms() + kMostHeldMs;
 }
 
-// While updates keep getting ready, none is stuck, and the wait starts anew.
 void Puller::Update::wait() {
   if (!std::exchange(computes_, false)) return;
-  const bool cores_are_busy = --puller_.computing_ >= puller_.cores_;
+  --puller_.computing_;
+  puller_.renew_holds();
+}
+
+// While updates keep getting ready, none is stuck, and the wait starts anew.
+void Puller::renew_holds() {
+  const bool more_come = computing_ >= cores_ || !expected_.empty();
   const int64_t now_ms = steady_ms();
-  for (Pull* pull : puller_.pulls_) {
-    if (is_held(*pull, now_ms)) pull->held_until_ms_ = cores_are_busy ? now_ms + kMostHeldMs : 0;
+  for (Pull* pull : pulls_) {
+    if (is_held(*pull, now_ms)) pull->held_until_ms_ = more_come ? now_ms + kMostHeldMs : 0;
   }
-  puller_.pump();
+  pump();
+}
+
+std::shared_ptr<void> Puller::expect(const void* update) {
+  const std::lock_guard lock(mutex_);
+  expected_.insert(update);
+  return {nullptr, [this, update](void*) {
+            const std::lock_guard ending(mutex_);
+            if (expected_.erase(update) > 0) renew_holds();
+          }};
 }
 
 bool Puller::links_are_busy() {

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "exchange/owner/attempt_budget.h"
 #include "exchange/owner/window_size.h"
@@ -83,9 +84,14 @@ class Puller {
 
   std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
   bool links_are_busy();
+  // An update has yet to start, and the others' requests should wait for it, as long as the token lives.
+  std::shared_ptr<void> expect(const void* update);
 
   // These need the lock.
-  void join(Pull& pull) { pulls_.push_back(&pull); }
+  void join(Pull& pull, const void* update = nullptr) {
+    pulls_.push_back(&pull);
+    expected_.erase(update);
+  }
   void leave(Pull& pull);                                          // its open requests are settled as lost
   void ask(Pull& pull, size_t position, NodeId origin, int kind);  // the kind is as for WindowSize
   // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
@@ -120,6 +126,7 @@ class Puller {
   using Calls = std::list<Call>;
 
   uint64_t place_of(NodeId origin) const;  // ends in the origin
+  void renew_holds();
   void mark_late(int64_t now_ms);
   void free_room(Call& call);
   bool start_next(int64_t now_ms);
@@ -132,7 +139,8 @@ class Puller {
   const size_t credit_bytes_;  // of a call's reply, but for its last packet
   const unsigned cores_;
   std::mutex mutex_;
-  unsigned computing_ = 0;       // updates
+  unsigned computing_ = 0;  // updates
+  std::set<const void*> expected_;
   std::list<Pull*> pulls_;       // oldest first
   std::vector<Origin> origins_;  // by node
   Calls calls_;

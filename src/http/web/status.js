@@ -3,6 +3,7 @@
 import { count, element, fill, plural, size, someOf, styled, table } from "./elements.js";
 import { hasEnded, showBytes, showJobs } from "./jobs.js";
 import { showNodes } from "./nodes.js";
+import { showTimes } from "./times.js";
 
 const REFRESH_MS = 2000;
 const ROUNDS_PER_REPORT = 5;
@@ -71,6 +72,7 @@ function show(cluster, jobs, { tables, datasets }) {
   showAlerts(cluster, stragglers, stored);
   showJobs(jobs);
   showBytes(report);
+  showTimes(report);
   showTables(stored);
   const up = cluster.nodes.filter((node) => node.up).length;
   fill("headline", `${count(up)} of ${plural(cluster.nodes.length, "node")} up, led by ${cluster.leader}; ` +

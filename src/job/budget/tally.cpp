@@ -39,13 +39,42 @@ class PrefixSum {
   uint64_t reach_ = 0;  // the LCP of that key with the latest splitter
 };
 
+// A line keeps what D needs of a segment, so that a later job need not ask its holders.
+void write_line(const pb::SegmentMetadata& metadata, pb::Manifest::Range& line) {
+  *line.mutable_kept() = metadata.kept();
+  line.set_parts(metadata.parts());
+  line.set_distinct_keys(metadata.distinct_keys());
+  if (metadata.read().keys() != metadata.kept().keys()) return;
+  line.set_prefix_sum(metadata.prefix_sum());
+  for (const pb::EdgeKey* key : {&metadata.first(), &metadata.last()}) {
+    for (const uint64_t field : {key->length(), key->prefix(), key->splitter_lcp()}) line.add_edges(field);
+  }
+}
+
+const pb::SegmentMetadata& read_line(const pb::Manifest::Range& line, pb::SegmentMetadata& metadata) {
+  *metadata.mutable_read() = *metadata.mutable_kept() = line.kept();
+  metadata.set_parts(line.parts());
+  metadata.set_distinct_keys(line.distinct_keys());
+  metadata.set_prefix_sum(line.prefix_sum());
+  for (int at = 0; pb::EdgeKey * key : {metadata.mutable_first(), metadata.mutable_last()}) {
+    key->set_length(line.edges().at(at++));
+    key->set_prefix(line.edges().at(at++));
+    key->set_splitter_lcp(line.edges().at(at++));
+  }
+  return metadata;
+}
+
 }  // namespace
 
 Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base) {
   invariant(winners.size() == splitters.size() + 1, "the ranges tile the key space");
   Tally result;
   pb::Report& report = result.report;
-  *report.mutable_input() = files.attempts.at(winners.front()).metadata.input();
+  *report.mutable_input() = files.attempts.at(std::ranges::max(winners)).metadata.input();
+  pb::SegmentMetadata staying;
+  *staying.mutable_input() = report.input();
+  staying.mutable_parent();
+  Ids numbers;
   const Totals input = to_totals(report.input().totals());
   Totals read;
   Totals kept;
@@ -54,8 +83,10 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   uint64_t anew_keys = 0;
   PrefixSum prefixes;
   for (size_t range = 0; range < winners.size(); ++range) {
-    const pb::SegmentMetadata& metadata = files.attempts.at(winners[range]).metadata;
-    invariant(metadata.range() == range, "each range has its own attempt");
+    const bool stays = base.manifest != nullptr && winners[range] == 0;
+    const pb::SegmentMetadata& metadata =
+        stays ? read_line(base.manifest->ranges(range), staying) : files.attempts.at(winners[range]).metadata;
+    invariant(base.manifest != nullptr || metadata.range() == range, "each range has its own attempt");
     if (to_totals(metadata.input().totals()) != input) {
       fail(Fault::kBadInput, "the input changed between two readings of it; submit again once it is still");
     }
@@ -69,18 +100,20 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
     } else if (range > 0 && range < splitters.size()) {
       prefixes.cross_splitters(splitters.lcp(range));
     }
+    report.set_distinct_keys(report.distinct_keys() + metadata.distinct_keys());
+    report.set_parts(report.parts() + metadata.parts());
+    report.set_tie_rounds(std::max(report.tie_rounds(), metadata.tie_rounds()));
+    if (stays) continue;
+    numbers.push_back(range);
     pb::Manifest::Range& entry = *result.manifest.add_ranges();
     entry.set_attempt(winners[range]);
     if (const auto shared = base.shared_segments.find(range); shared != base.shared_segments.end()) {
       entry.set_job(shared->second.job());
       entry.set_attempt(shared->second.id());
     }
-    *entry.mutable_kept() = metadata.kept();
-    entry.set_parts(metadata.parts());
-    report.set_distinct_keys(report.distinct_keys() + metadata.distinct_keys());
-    report.set_parts(report.parts() + metadata.parts());
-    report.set_tie_rounds(std::max(report.tie_rounds(), metadata.tie_rounds()));
+    write_line(metadata, entry);
   }
+  if (base.manifest != nullptr) *result.manifest.mutable_numbers() = to_id_set(numbers);
   Totals due = input;
   if (base.is_input) due += base.totals;
   Totals all = read;

@@ -2,6 +2,7 @@
 
 #include "exchange/planning/key_list.h"
 #include "job/budget/plan_budget.h"
+#include "job/copies/manifest.h"
 #include "job/job_files.h"
 
 namespace prefixsort {
@@ -12,14 +13,15 @@ constexpr uint64_t sort_bound(uint64_t prefix_sum, uint64_t nodes) {
 }
 
 struct Tally {
-  pb::Manifest manifest;
-  pb::Report report;  // only the figures of the keys
+  pb::Manifest manifest;  // the lines of the ranges that had a winner
+  pb::Report report;      // only the figures of the keys
 };
 
 struct TallyBase {
   Totals totals;
   bool is_input = false;
   std::map<uint32_t, pb::FileName> shared_segments;  // by range
+  const Manifest* manifest = nullptr;  // for the ranges whose winner is 0, which stay as they are
 };
 
 // Adds up the winning attempts, one for each range in order. Throws unless their keys are exactly the

@@ -6,6 +6,7 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kFilesPerCall = 32;
+constexpr size_t kFilesPerCallByAge = 1024;  // of which few are read
 constexpr int64_t kPauseMs = 1000;
 
 }  // namespace
@@ -26,7 +27,8 @@ void CopyChecks::start(std::vector<NodeCommand>& commands, Counter counter) {
   for (auto& [node, queue] : queues_) {
     if (queue.waiting.empty() || queue.is_busy || queue.rest_until_ms > world_.now_ms) continue;
     std::vector<FileKey> files;
-    for (; !queue.waiting.empty() && files.size() < kFilesPerCall; queue.waiting.pop_front())
+    for (; !queue.waiting.empty() && files.size() < (by_age_ ? kFilesPerCallByAge : kFilesPerCall);
+         queue.waiting.pop_front())
       files.push_back(queue.waiting.front());
     const auto settle = [this, node, files, began = world_.version](const Outcome& outcome) {
       queues_[node].is_busy = false;

@@ -39,8 +39,10 @@ class ReplicaRepairerTest : public testing::Test {
     StoredVersion version;
     version.record.set_id(kJob);
     version.record.mutable_spec()->set_mirror(pb::MIRROR_NEVER);
-    version.manifest.add_ranges()->set_attempt(kAttempt);
-    version.manifest.mutable_ranges(0)->set_parts(1);
+    const auto lines = std::make_shared<pb::Manifest>();
+    lines->add_ranges()->set_attempt(kAttempt);
+    lines->mutable_ranges(0)->set_parts(1);
+    version.manifest.add({kJob, lines});
     repairer_.emplace(version, world_, index_.of_job(kJob));
   }
 

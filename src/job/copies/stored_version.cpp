@@ -6,7 +6,7 @@ namespace prefixsort {
 
 Totals StoredVersion::totals() const {
   Totals all;
-  for (const pb::Manifest::Range& range : manifest.ranges()) all += to_totals(range.kept());
+  for (int number = 0; number < manifest.ranges_size(); ++number) all += to_totals(range(number).kept());
   for (const pb::Chunk& chunk : dataset.chunks()) all += to_totals(chunk.totals());
   return all;
 }
@@ -15,8 +15,8 @@ void StoredVersion::add_up() {
   sum = totals();
   first_parts.assign(1, 0);
   first_parts.reserve(manifest.ranges_size() + 1);
-  for (const pb::Manifest::Range& range : manifest.ranges())
-    first_parts.push_back(first_parts.back() + range.parts());
+  for (int number = 0; number < manifest.ranges_size(); ++number)
+    first_parts.push_back(first_parts.back() + range(number).parts());
 }
 
 pb::FileName StoredVersion::file(size_t item) const {

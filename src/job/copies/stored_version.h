@@ -1,6 +1,7 @@
 #pragma once
 
 #include "exchange/planning/key_list.h"
+#include "job/copies/manifest.h"
 #include "job/job_files.h"
 
 namespace prefixsort {
@@ -8,8 +9,9 @@ namespace prefixsort {
 // A version of a table as the catalogue has it, a dataset, or what was uploaded for a job that has not ended.
 struct StoredVersion {
   pb::JobRecord record;
-  pb::Manifest manifest;  // of a table
-  KeyList splitters;
+  Manifest manifest;  // of a table
+  std::shared_ptr<const KeyList> shared_splitters = std::make_shared<const KeyList>();
+  const KeyList& splitters = *shared_splitters;
   pb::Dataset dataset;     // or of a dataset or an upload
   bool is_upload = false;  // then only the chunks among its job's files are its own
   // Of its own job, and of the earlier ones whose segments it shares.
@@ -22,7 +24,7 @@ struct StoredVersion {
   void add_up();
   Totals totals() const;
   bool is_table() const { return record.has_spec() && !is_upload; }
-  const pb::Manifest::Range& range(size_t number) const { return manifest.ranges(static_cast<int>(number)); }
+  const pb::Manifest::Range& range(size_t number) const { return manifest.ranges(number); }
   // An *item* is a range's segment, or a dataset's chunk.
   size_t items() const { return manifest.ranges_size() + dataset.chunks_size(); }
   pb::FileName file(size_t item) const;

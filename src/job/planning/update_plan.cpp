@@ -5,6 +5,7 @@
 
 #include "exchange/planning/plan.h"
 #include "exchange/slice_budget.h"
+#include "job/scheduling/safety.h"
 #include "protocol/segment_names.h"
 
 namespace prefixsort {
@@ -232,6 +233,41 @@ uint64_t joined_names_bytes(const Base& base, const pb::Plan& plan, uint64_t nod
   const uint64_t stems = std::min<uint64_t>(names.size(), nodes * plan.weights_size() * packed.stems_size());
   packed.clear_stems();
   return 2 * (packed.ByteSizeLong() + (kFileNameBytes * stems));
+}
+
+void leave_gaps(pb::Plan& plan, const Night& night, const pb::Layout& layout, const World& world) {
+  const StoredVersion& base = night.base.version;
+  if (plan.splitters() != night.base.plan.splitters() || plan.joins_base() || !night.base_credits.empty() ||
+      layout.part_bytes() != base.record.spec().layout().part_bytes())
+    return;
+  std::vector<bool> is_touched(base.items());
+  is_touched[0] = night.sample.size() == 0;  // only an attempt vouches for the input
+  for (KeyList::Cursor key(night.sample); key.next();)
+    is_touched[base.splitters.count_while([&](std::string_view bound) { return bound <= key.entry().key; })] =
+        true;
+
+  const Ids all_updates = to_ids(plan.updates());
+  const auto all_weights = std::exchange(*plan.mutable_weights(), {});
+  KeyList splitters;
+  Ids updates;
+  Ids gaps;
+  for (int range = 0; range < all_weights.size(); ++range) {
+    const pb::Manifest::Range& line = base.range(range);
+    const bool stays = !is_touched[range] && line.parts() > 0 && line.has_prefix_sum() &&
+                       (!layout.unique() || line.distinct_keys() == line.kept().keys()) &&
+                       machines_keeping(world, base.holders(range)) == 2;
+    const uint64_t number = plan.weights_size();
+    if (stays && !gaps.empty() && gaps.back() + 1 == number) continue;
+    if (range > 0) splitters.add(base.splitters.key(range - 1), 0);
+    plan.add_weights(stays ? 1 : all_weights[range]);
+    if (stays) gaps.push_back(number);
+    if (!stays && std::ranges::binary_search(all_updates, range)) updates.push_back(number);
+  }
+  if (gaps.empty()) return;
+  plan.set_splitters(splitters.stored());
+  plan.mutable_base_credits()->Truncate(plan.weights_size());
+  *plan.mutable_updates() = to_id_set(updates);
+  *plan.mutable_gaps() = to_id_set(gaps);
 }
 
 Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {

@@ -31,6 +31,10 @@ struct Update {
 // joined to a neighbour. A merge that cannot afford the ranges joins others too, and sorts them anew.
 Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing);
 
+// For a plan that keeps all of the base's ranges, and a night whose sample has all of its keys: each stretch
+// of ranges that get none becomes one gap, which needs no attempt.
+void leave_gaps(pb::Plan& plan, const Night& night, const pb::Layout& layout, const World& world);
+
 // What it costs to name the base's segments, if the plan joins them.
 uint64_t joined_names_bytes(const Base& base, const pb::Plan& plan, uint64_t nodes);
 

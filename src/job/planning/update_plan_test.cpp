@@ -19,20 +19,23 @@ class UpdatePlanTest : public testing::Test {
   }
 
   std::optional<pb::Plan> plan(double new_share = 0.02) {
-    Base base;
+    const auto splitters = std::make_shared<KeyList>();
+    const auto lines = std::make_shared<pb::Manifest>();
+    Base base{{.shared_splitters = splitters}};
     base.version.record.mutable_spec();
     base.copy_bytes = copy_bytes;
     base.prefix_sum = base_prefix_sum;
     KeyList sample;
     for (size_t range = 0; range < kRanges; ++range) {
-      if (range > 0) base.version.splitters.add(key(range), 0);
-      pb::Manifest::Range& entry = *base.version.manifest.add_ranges();
+      if (range > 0) splitters->add(key(range), 0);
+      pb::Manifest::Range& entry = *lines->add_ranges();
       entry.set_parts(held[range] > 0 ? 1 : 0);
       entry.mutable_kept()->set_keys(held[range]);
       entry.mutable_kept()->set_bytes(held[range] * kRangeBytes / kSamples);
       base.plan.add_weights(static_cast<uint32_t>(held[range]) + 1);
       for (size_t number = 0; number < samples[range]; ++number) sample.add(key(range, number), 1);
     }
+    base.version.manifest.add({0, lines});
     SourceSet sources;
     sources.front_coded_bytes = sample.total_count() * kRangeBytes / kSamples;
     sources.prefix_credit = sources.front_coded_bytes / bytes_per_credit;
@@ -124,16 +127,19 @@ TEST_F(UpdatePlanTest, AMergeGetsNoPlanThatItCannotAfford) {
 // A merge that leaves no prefixes has only the nodes' allowances.
 void expect_to_name(uint64_t segments_per_node) {
   constexpr uint64_t kNodes = 3;
-  Base base;
+  const auto splitters = std::make_shared<KeyList>();
+  const auto lines = std::make_shared<pb::Manifest>();
+  Base base{{.shared_splitters = splitters}};
   base.version.record.mutable_spec();
   base.version.record.set_id(uint64_t{1} << 47);
   for (uint64_t range = 0; range < segments_per_node * kNodes; ++range) {
-    if (range > 0) base.version.splitters.add(fmt::format("{:05}", range), 0);
-    pb::Manifest::Range& entry = *base.version.manifest.add_ranges();
+    if (range > 0) splitters->add(fmt::format("{:05}", range), 0);
+    pb::Manifest::Range& entry = *lines->add_ranges();
     entry.set_parts(1);
     entry.set_attempt(attempt_id(5, range + 1));
     base.plan.add_weights(1);
   }
+  base.version.manifest.add({0, lines});
   const SourceSet sources;
   const KeyList sample;
   // The holders were sent the names once before, and answered with a zero for each.

@@ -56,7 +56,7 @@ NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, bool apart, const Co
   const size_t last_turn = standing_[from].turn;
   for (size_t turn = last_turn + 1; turn <= last_turn + nodes.size(); ++turn) {
     const NodeId node = nodes[static_cast<NodeId>(turn % nodes.size())];
-    if (!usable(node) || world_.machine(node) == world_.machine(from) ||
+    if (!usable(node) || node == world_.spared || world_.machine(node) == world_.machine(from) ||
         (apart && !world_.copy_sets.apart(from, node)) || (best != kNoNode && cost(node) >= cost(best)))
       continue;
     best = node;

@@ -37,6 +37,7 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     const auto overlaps = job.base->overlaps(splitters_);
     for (size_t number = 0; number < ranges_.size(); ++number) ranges_[number].base = overlaps[number];
     for (const uint64_t number : to_ids(plan.updates())) ranges_.at(number).updates = true;
+    for (const uint64_t number : to_ids(plan.gaps())) ranges_.at(number).is_gap = true;
     for (Range& range : ranges_) range.by_heads = plan.by_heads();
     base_keys_ = job.base->version.totals().keys;
   }
@@ -75,6 +76,7 @@ void Scheduler::set_sources(const SourceSet& source_set) {
   }
   std::vector<uint32_t> slices(ranges_.size());
   for (uint32_t number = 0; number < slices.size(); ++number) {
+    if (ranges_[number].is_gap) continue;
     const std::optional<Base::Overlap>& base = ranges_[number].base;
     slices[number] =
         coverage_.slices(number) + (base && job_.extends_base() ? base->most_slices(job_.nodes()) : 0);
@@ -86,7 +88,10 @@ void Scheduler::set_sources(const SourceSet& source_set) {
 
 Ids Scheduler::winners() const {
   Ids attempts;
-  for (const Range& range : ranges_) attempts.push_back(range.winner);
+  for (const Range& range : ranges_) {
+    invariant(range.is_safe, "every range is safe at the commit");
+    attempts.insert(attempts.end(), range.is_gap && range.base ? range.base->all.size() : 1, range.winner);
+  }
   return attempts;
 }
 
@@ -154,8 +159,15 @@ void Scheduler::resume(const OwnedAttempt& found) {
   to_review_.insert(found.range);
 }
 
+void Scheduler::set_safe(Range& range, bool safe) {
+  const int change = (safe ? 1 : 0) - (std::exchange(range.is_safe, safe) ? 1 : 0);
+  safe_ranges_ += change;
+  safe_weight_ += change * range.weight;
+}
+
 void Scheduler::review(uint32_t number) {
   Range& range = ranges_.at(number);
+  if (range.is_gap) return review_gap(number);
   uint64_t best = 0;
   Assessment state;
   for (const uint64_t attempt : job_.files.attempts_of_range[number]) {
@@ -168,10 +180,7 @@ void Scheduler::review(uint32_t number) {
     best = attempt;
   }
   const bool safe = state.safety <= (mirror_first_ ? Safety::kMirrored : Safety::kSpread);
-  if (const int change = (safe ? 1 : 0) - (range.winner != 0 ? 1 : 0); change != 0) {
-    safe_ranges_ += change;
-    safe_weight_ += change * range.weight;
-  }
+  set_safe(range, safe);
   range.winner = safe ? best : 0;
   check_base(number);
   pending_.erase(range.turn);
@@ -345,11 +354,7 @@ NodeId Scheduler::choose_recovery_target(uint32_t number, NodeId owner) {
   return target;
 }
 
-// The leader is an origin too, and every range needs every origin. Among many nodes, leading is work enough.
-bool Scheduler::may_own(NodeId node) const {
-  constexpr size_t kManyNodes = 64;
-  return job_.picker.trusted(node) && (node != job_.leader || load_.size() < kManyNodes);
-}
+bool Scheduler::may_own(NodeId node) const { return job_.picker.trusted(node) && node != job_.world.spared; }
 
 // A range that waits holds no slot, as far as the node has memory for it. But if its origin were replaced, it
 // would be sorted again, so the budget must be able to spare that.
@@ -439,7 +444,8 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
 
 std::string Scheduler::obstacle() const {
   std::string reason(unpaid_ ? kUnpaid : "");
-  if (base_is_away_) reason = "some keys of the table's current version are only on nodes that are down";
+  if (base_is_away_ || !gaps_away_.empty())
+    reason = "some keys of the table's current version are only on nodes that are down";
   if (job_.lacks_removals) reason = job_.describe_absent_removals();
   if (unable_holder_ != kNoNode) {
     reason = fmt::format(

@@ -39,7 +39,7 @@ class Scheduler {
   bool all_safe() const { return safe_ranges_ == ranges_.size() && unchecked_.empty(); }
   // The sources that the commit waits for.
   size_t unsynced_sources() const;
-  Ids winners() const;
+  Ids winners() const;  // for each range of the new version; 0 for those in gaps
   // For each range whose keys have not changed, the base's segment, which the new version shares.
   std::map<uint32_t, pb::FileName> shared_segments() const;
   const KeyList& splitters() const { return splitters_; }
@@ -75,6 +75,8 @@ class Scheduler {
     bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
     bool by_heads = false;  // see scheduler_updates.cpp
     std::optional<Base::Overlap> base;
+    bool is_gap = false;
+    bool is_safe = false;
     unsigned failed_recoveries = 0;
     int64_t recovery_due_ms = 0;
     pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
@@ -82,6 +84,7 @@ class Scheduler {
 
   void order_ranges();
   void review(uint32_t number);
+  void set_safe(Range& range, bool safe);
   void recover(bool has_source_set);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
   void call_off(Work& work);
@@ -106,6 +109,7 @@ class Scheduler {
   NodeId base_partner(uint32_t number, NodeId owner) const;
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
   void check_base(uint32_t number);
+  void review_gap(uint32_t number);
   void fail_if_base_is_lost(uint32_t base_range);
   bool awaits_base_copy(const Range& range);
   void fail_if_base_has_no_room();
@@ -138,6 +142,7 @@ class Scheduler {
   uint64_t base_keys_ = 0;
   unsigned stalls_ = 0;        // of updates, for want of bytes
   bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
+  std::set<uint32_t> gaps_away_;
   NodeId full_origin_ = kNoNode;
   NodeId unable_holder_ = kNoNode;  // or for a copy, since this one's disk has failed it
   int64_t began_ms_ = job_.now_ms();

@@ -47,15 +47,16 @@ void Scheduler::race(const SourceSet& source_set) {
              (!range.updates || std::ranges::count(base_holders(number), node) > 0);
     });
     if (racer == racers.end()) continue;
-    // An update mostly waits for the origins, and so would its racer, however idle it is.
+    // An update mostly waits for the origins, and so would its racer, however idle it is. And its holder
+    // shows no progress until all of its bundle has ended.
     const double race_ms =
-        std::max(health_.range_ms(*racer, range.weight), range.updates ? health_.usual_attempt_ms() : 0);
+        std::max(health_.range_ms(*racer, range.weight), range.updates ? 2 * health_.usual_attempt_ms() : 0);
     if (left_ms < kLeastGainMs + race_ms) return;
     if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
       continue;
     ++range.races;
     ++races_;
-    racers.erase(racer);
+    if (!range.updates || load_[*racer] >= update_slots(source_set)) racers.erase(racer);
   }
 }
 

@@ -52,17 +52,38 @@ void Scheduler::check_base(uint32_t number) {
   unchecked_.erase(number);
   if (!range.base || !job_.base) return;
   const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata.has_parent();
-  if (!range.updates && !is_delta) return;
+  if (!range.updates && !is_delta && !range.is_gap) return;
   const auto require = [&](NodeId node, const pb::FileName& name) {
     if (job_.world.keeps(node) && !checks_.require(node, name)) unchecked_.insert(number);
   };
-  for (const NodeId node : base_holders(number)) require(node, job_.base->version.file(range.base->range));
+  for (const uint32_t at : range.base->all) {
+    for (const NodeId node : job_.base->version.holders(at)) require(node, job_.base->version.file(at));
+  }
   if (!is_delta || is_unchanged(number, range.winner)) return;
   // There the base is left only as a layer, which is checked with its delta.
   for (const NodeId node : job_.files.attempts.at(range.winner).copies) {
     if (std::ranges::count(base_holders(number), node) == 0)
       require(node, file_name(job_.record.id(), pb::KIND_SEGMENT, range.winner));
   }
+}
+
+// A gap is as safe as the base's copies of its ranges, which the base's own repairs see to.
+void Scheduler::review_gap(uint32_t number) {
+  Range& gap = ranges_[number];
+  invariant(gap.base && job_.base, "a gap has ranges of the base");
+  bool safe = true;
+  gaps_away_.erase(number);
+  for (const uint32_t at : gap.base->all) {
+    if (machines_keeping(job_.world, job_.base->version.holders(at)) == 2) continue;
+    safe = false;
+    if (job_.base->first_holder(at, job_.world) != kNoNode) continue;
+    gaps_away_.insert(number);
+    fail_if_base_is_lost(at);
+  }
+  set_safe(gap, safe);
+  if (safe) return check_base(number);
+  fail_if_base_has_no_room();
+  to_review_.insert(number);
 }
 
 // No wait helps if every node has listed its files, and none has anything of the range.
@@ -101,8 +122,8 @@ std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
   std::map<uint32_t, pb::FileName> segments;
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     const std::optional<Base::Overlap>& base = ranges_[number].base;
-    if (base && job_.base && is_unchanged(number, ranges_[number].winner))
-      segments[number] = job_.base->version.file(base->range);
+    if (base && job_.base && !ranges_[number].is_gap && is_unchanged(number, ranges_[number].winner))
+      segments[plan_.has_gaps() ? base->range : number] = job_.base->version.file(base->range);
   }
   return segments;
 }
@@ -121,6 +142,7 @@ void Scheduler::list_updates() {
       pending_.insert(pending_updates_.extract(turn));
       continue;
     }
+    std::ranges::sort(holders, {}, [&](NodeId node) { return load_[node] + held_[node].first.size(); });
     held_[holders.front()].first.push_back(turn);
     for (const NodeId node : std::span(holders).subspan(1))
       held_[node].second.emplace_front(turn, holders.front());
@@ -128,12 +150,14 @@ void Scheduler::list_updates() {
 }
 
 // A holder's open updates share their calls, which among many origins cost more than the keys do. Among few,
-// it is better to keep ranges back for whichever holder is free.
+// it is better to keep ranges back for whichever holder is free, unless the night is small.
 unsigned Scheduler::update_slots(const SourceSet& source_set) const {
   const uint64_t usual = job_.range_slots;
   const uint64_t most =
       std::max(usual, std::min<uint64_t>(load_.size() / 4, most_open_ranges(job_.memory_bytes)));
-  if (has_only_changes(job_, source_set)) return static_cast<unsigned>(most);
+  const bool is_small = plan_.changed_bytes() / load_.size() <= job_.memory_bytes / 64;
+  if (has_only_changes(job_, source_set))
+    return is_small ? most_open_ranges(job_.memory_bytes) : static_cast<unsigned>(most);
   // Small tables fit the workers' own memory. Large ones borrow the sort's, and so do most among many nodes.
   const uint64_t table_bytes = BaseMatcher::kBytesPerKey * base_keys_ / ranges_.size();
   if (table_bytes <= job_.memory_bytes / 8 / usual && load_.size() / 8 <= usual) return job_.range_slots;

@@ -22,33 +22,44 @@ pb::Closing to_closing(NodeId leader, const ByPeer& by_peer) {
   return closing;
 }
 
-// What there will be if the step from `before` to `now` is taken once more.
-ByPeer extrapolate(ByPeer before, ByPeer now) {
-  const auto again = [](uint64_t earlier, uint64_t& count) { count += count - std::min(count, earlier); };
-  for (auto& [peer, traffic] : now) {
-    again(before[peer].to_etcd, traffic.to_etcd);
+// Adds the counts of `other`, or takes them away.
+ByPeer combined(ByPeer counts, const ByPeer& other, int sign) {
+  const auto add = [&](uint64_t& count, uint64_t more) {
+    count = sign > 0 ? count + more : count - std::min(count, more);
+  };
+  for (const auto& [peer, traffic] : other) {
+    add(counts[peer].to_etcd, traffic.to_etcd);
     for (size_t counter = 0; counter < kCounters; ++counter) {
-      again(before[peer].sent[counter], traffic.sent[counter]);
-      again(before[peer].received[counter], traffic.received[counter]);
+      add(counts[peer].sent[counter], traffic.sent[counter]);
+      add(counts[peer].received[counter], traffic.received[counter]);
     }
   }
-  return now;
+  return counts;
 }
 
 }  // namespace
 
+// The last closing of the same size suggests the price, and else the first write shows it. More are needed if
+// a keeper is late, or a number grows longer.
 void store_closing(LeaderContext& context, Charge charge) {
-  // The first write shows the price. More than two are needed if a keeper is late, or a number grows longer.
   constexpr int kMostWrites = 6;
+  constexpr size_t kMostPrices = 16;
   ByPeer before = context.host.meter().bookkeeping(charge.job);
-  ByPeer said = before;
-  for (int writes = 0; writes < kMostWrites && !said.empty(); ++writes) {
+  if (before.empty()) return;
+  if (context.closing_prices.size() > kMostPrices) context.closing_prices.clear();
+  ByPeer& usual =
+      context.closing_prices[(to_closing(0, before).ByteSizeLong() * kCounters) + index_of(charge.counter)];
+  ByPeer price = usual;
+  for (int writes = 0; writes < kMostWrites; ++writes) {
+    const ByPeer said = combined(before, price, 1);
     context.records.write(Records::Change().put("closing", charge.job, to_closing(context.host.self, said)),
                           charge);
     if (context.host.meter().take_bookkeeping_if(charge.job, said)) return;
     context.records.amend(Records::Change().drop("closing", charge.job));
     const ByPeer now = context.host.meter().bookkeeping(charge.job);
-    said = extrapolate(std::exchange(before, now), now);
+    price = combined(now, std::exchange(before, now), -1);
+    std::erase_if(price, [](const auto& entry) { return entry.second == Traffic(); });
+    if (writes == 0) usual = price;
   }
 }
 

@@ -173,25 +173,22 @@ void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge cha
   get.set_job_over(job_over);
   get.set_committed(job.state() == pb::JOB_COMMITTED);
   *get.mutable_lost_nodes() = to_id_set(lost_nodes(context, job));
-  context.inventories.after_deletions(job.id(), [=, &context, done = std::move(done)] {
-    std::vector<NodeId> nodes = context.registry.nodes_up();
-    if (nodes.empty()) nodes.push_back(context.host.self);
-    std::vector<NodeId> others;
-    for (NodeId node = 0; node < context.world.nodes.size(); ++node) {
-      // One whose disk hangs has its counts in memory.
-      const bool may_answer =
-          context.world.nodes[node].disk_hangs || std::ranges::binary_search(absent, node);
-      if (may_answer && !std::ranges::binary_search(nodes, node)) others.push_back(node);
-    }
-    const auto take = [done, round = std::make_shared<Round>(),
-                       left = std::make_shared<size_t>(nodes.size() + others.size())](const Reply& reply) {
-      if (!reply.error) add_answer(*round, parse<pb::Counts>(reply.body));
-      if (--*left == 0) done(*round);
-    };
-    for (const NodeId node : nodes) context.calls.call_with_retry(node, request, charge, take);
-    for (const NodeId node : others)
-      context.calls.call(node, request, charge, heartbeat_ms(context.world.nodes.size()), take);
-  });
+  std::vector<NodeId> nodes = context.registry.nodes_up();
+  if (nodes.empty()) nodes.push_back(context.host.self);
+  std::vector<NodeId> others;
+  for (NodeId node = 0; node < context.world.nodes.size(); ++node) {
+    // One whose disk hangs has its counts in memory.
+    const bool may_answer = context.world.nodes[node].disk_hangs || std::ranges::binary_search(absent, node);
+    if (may_answer && !std::ranges::binary_search(nodes, node)) others.push_back(node);
+  }
+  const auto take = [&context, job = job.id(), done = std::move(done), round = std::make_shared<Round>(),
+                     left = std::make_shared<size_t>(nodes.size() + others.size())](const Reply& reply) {
+    if (!reply.error) add_answer(*round, parse<pb::Counts>(reply.body));
+    if (--*left == 0) context.inventories.after_deletions(job, [done, round] { done(*round); });
+  };
+  for (const NodeId node : nodes) context.calls.call_in_bundle(node, request, charge, take);
+  for (const NodeId node : others)
+    context.calls.call(node, request, charge, heartbeat_ms(context.world.nodes.size()), take);
 }
 
 Charge clearing_charge(const pb::JobRecord& job) {

@@ -125,7 +125,7 @@ void JobHistory::recall_jobs_with_files() {
 
 // The records that nothing needs, and that pass an eighth of the memory. The oldest is last.
 std::vector<const pb::JobRecord*> JobHistory::surplus(std::set<uint64_t> in_use) const {
-  for (const std::string_view kind : {"manifest", "plan", "chunks", "input", "files", "report"})
+  for (const std::string_view kind : {"manifest", "layer", "plan", "chunks", "input", "files", "report"})
     std::ranges::copy(records_.jobs_with(kind), std::inserter(in_use, in_use.end()));
   std::vector<const pb::JobRecord*> jobs;
   for (const auto& [id, job] : records_.jobs()) {

@@ -129,7 +129,7 @@ void JobQueue::check_memory(const pb::JobSpec& spec, const pb::Dataset& upload) 
   const uint64_t base =
       spec.from_scratch() ? 0 : current_version(context_.records.table_or_empty(spec.table())).job();
   const uint64_t ranges = base == 0 ? context_.host.cluster->nodes.size() : tables_.repairer(base).items();
-  context_.memory.check(context_.memory.job_bytes(ranges) + MemoryBudget::dataset_bytes(upload));
+  context_.memory.admits(spec, context_.memory.job_bytes(ranges) + MemoryBudget::dataset_bytes(upload));
 }
 
 // A node that is down or drained may have files too, so only the user can leave it out or retire it.
@@ -180,7 +180,11 @@ void JobQueue::start(Open& open) {
       record.mutable_spec()->mutable_layout()->set_part_bytes(
           context_.records.job(base).spec().layout().part_bytes());
   }
-  if (is_changed) context_.records.write(Records::Change().put_job(record), {open.job, Counter::kSort});
+  if (stores_base_with_plan(spec)) {
+    context_.records.amend(Records::Change().put_job(record));
+  } else if (is_changed) {
+    context_.records.write(Records::Change().put_job(record), {open.job, Counter::kSort});
+  }
   open.run = std::make_shared<JobRun>(context_, tables_, record, open.inherited);
 }
 
@@ -371,7 +375,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   *record.mutable_loader_patience() = request.patience();
   check_on_arrival(context_.records, request.spec());
   check_expected_version(record, request.spec());
-  context_.memory.check(context_.memory.job_bytes(0));
+  context_.memory.admits(request.spec(), context_.memory.job_bytes(0));
   context_.records.write(Records::Change().put_job(record), {job, Counter::kLoad});
   loading_.insert(job);
   tables_.pin(job);
@@ -502,11 +506,11 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   if (const Ids takedowns = takedowns_to_apply(context_.records, spec, request.base_job());
       !takedowns.empty())
     *record.mutable_takedowns() = to_id_set(takedowns);
+  Records::Change change;
   if (upload) {
     pb::Accepted not_yet;
     add_shortfall(context_.registry, job, request.upload(), *not_yet.mutable_shortfall());
     if (!not_yet.shortfall().singles().empty()) return not_yet;
-    Records::Change change;
     change.put("chunks", job, request.upload());
     if (request.base_job() != 0) tables_.repairer(request.base_job());  // throws if it is gone
     record.set_base_job(request.base_job());
@@ -517,9 +521,12 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
       input.set_reuses_files(request.base_job() != 0);
       change.put_packed("input", job, input);
     }
-    context_.records.write(change, {job, Counter::kLoad});
+    // The bound has room for a short list, which then needs no write of its own.
+    constexpr size_t kShortBytes = 512;
+    if (request.upload().ByteSizeLong() + request.files().ByteSizeLong() > kShortBytes)
+      context_.records.write(std::exchange(change, {}), {job, Counter::kLoad});
   }
-  context_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
+  context_.records.write(change.put_job(record), {job, Counter::kSort});
   loading_.erase(job);
   tables_.unpin(job);
   open_.push_back({.job = job});
@@ -615,6 +622,13 @@ void JobQueue::answer_watchers(int64_t now_ms) {
   constexpr int64_t kMostTidyingMs = 1000;
   watchers_.remove_if([&](Watcher& watcher) {
     const uint64_t job = watcher.request.job();
+    if (const pb::JobRecord& record = context_.records.job(job);
+        watcher.request.verdict_only() && record.state() > pb::JOB_RUNNING) {
+      pb::JobView verdict;
+      *verdict.mutable_record() = record;
+      watcher.call->answer(verdict.SerializeAsString());
+      return true;
+    }
     const bool waits = shown_state(job) <= pb::JOB_RUNNING ||
                        (watcher.request.mirrored() && !is_running(job) &&
                         tables_.mirror_state(context_.records.job(job)) == pb::MIRROR_STATE_RUNNING);

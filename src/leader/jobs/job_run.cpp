@@ -54,8 +54,11 @@ void JobRun::go_on() {
   }
   if (job_.failure.empty() && planner_.advance()) machine_.advance();
   record_crashes();
-  for (NodeCommand& command : std::exchange(job_.commands, {}))
+  diary_.look();
+  for (NodeCommand& command : std::exchange(job_.commands, {})) {
+    diary_.follow(command);
     context_.registry.run(record_.id(), std::move(command), job_.until_verdict, "task_failed");
+  }
   const auto& scheduler = machine_.scheduler();
   if (phase_ == Phase::kConfirmed && !file_list_.collecting()) {
     phase_ = Phase::kRunning;
@@ -168,16 +171,21 @@ void JobRun::note_base(const pb::JobRecord& base) {
 }
 
 void JobRun::commit(const Scheduler& scheduler) {
-  const Ids winners = scheduler.winners();
-  invariant(std::ranges::count(winners, 0) == 0, "every range is safe at the commit");
+  invariant(job_.plan.has_value(), "attempts follow the plan");
+  const Ids by_range = scheduler.winners();
+  Ids winners = by_range;
+  std::erase(winners, 0);
+  const StoredVersion* under_gaps = job_.base && job_.plan->has_gaps() ? &job_.base->version : nullptr;
   TallyBase base;
   if (job_.base && uses_base())
     base = {job_.base->version.totals(), job_.extends_base(), scheduler.shared_segments()};
+  if (under_gaps != nullptr) base.manifest = &under_gaps->manifest;
   MatchCount matches(job_.chunks, job_.files, report_, winners);
   const auto base_files = job_.extends_base() ? job_.base_files() : std::nullopt;
   if (base_files && !record_.spec().merge()) matches.add_reused(*base_files);
   matches.check();
-  const Tally result = tally(job_.files, winners, scheduler.splitters(), base);
+  Tally result = tally(job_.files, by_range,
+                       under_gaps != nullptr ? under_gaps->splitters : scheduler.splitters(), base);
   report_.set_prefix_sum(result.report.prefix_sum());
   check_guards(result.report.kept().keys());
   report_.clear_input();
@@ -186,7 +194,8 @@ void JobRun::commit(const Scheduler& scheduler) {
   matches.describe(report_);
   if (base_files && record_.spec().merge()) matches.add_reused(*base_files);
   Records::Change change;
-  change.put("manifest", record_.id(), result.manifest);
+  const auto pay = [&](uint64_t bytes) { return job_.budget.pay(bytes * (job_.keepers + 2)); };
+  change.put("manifest", record_.id(), make_layer(std::move(result.manifest), *job_.plan, under_gaps, pay));
   if (job_.base && uses_base()) {
     note_base(job_.base->version.record);
     report_.set_files_unused(file_list_.why_unused());
@@ -219,6 +228,9 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_error(error);
   record_.set_ended_unix_ms(context_.host.unix_ms());
   note_inputs();
+  diary_.write(report_);
+  if (state == pb::JOB_COMMITTED && uses_base())
+    report_.set_mirrored_ms(std::max<int64_t>(1, record_.ended_unix_ms() - record_.submitted_unix_ms()));
   report_.clear_source_matches();
   report_.clear_least_source_matches();
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
@@ -237,6 +249,9 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   change.put_job(ended).put_report(record_.id(), provisional);
   context_.records.write(change, job_.charge());
   context_.host.log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
+  // Its runs are no copy, so they can go with the last count, and one report has the bytes of both.
+  if (state == pb::JOB_COMMITTED && uses_base())
+    context_.inventories.remove(job_.tables.repairer(record_.id()).take_garbage(), closing_charge());
   next_count_ms_ = context_.host.steady_ms();
   last_count_ms_ = next_count_ms_ + (2 * silence_limit_ms(record_.nodes()));
   count_finally(next_count_ms_);
@@ -268,7 +283,7 @@ void JobRun::name_crashed() {
 void JobRun::count_finally(int64_t now_ms) {
   if (now_ms < next_count_ms_ || (counted_ && doubts_an_absence())) return;
   next_count_ms_ = INT64_MAX;
-  const Charge closing{record_.id(), Counter::kSort, true};
+  const Charge closing = closing_charge();
   collect_counts(context_, record_, closing, true,
                  [this, closing](const Round& round) {
                    const uint64_t before_bytes = exchanged_bytes(report_);

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "job/job_machine.h"
+#include "leader/jobs/job_diary.h"
 #include "leader/planning/file_list_builder.h"
 #include "leader/planning/input_survey.h"
 #include "leader/planning/planner.h"
@@ -44,6 +45,7 @@ class JobRun {
   void record_crashes();
   bool doubts_an_absence() const;
   void name_crashed();
+  Charge closing_charge() const { return {record_.id(), Counter::kSort, true}; }
   void count_finally(int64_t now_ms);
   void check_guards(std::optional<uint64_t> keys);
   void note_inputs();
@@ -61,6 +63,7 @@ class JobRun {
   JobMachine machine_{job_};
   Planner planner_{job_};
   FileListBuilder file_list_{job_};
+  JobDiary diary_{job_, machine_};
   std::list<Asker> askers_;
   Phase phase_ = Phase::kRunning;
   int64_t begun_ms_ = INT64_MIN;       // if no earlier leader can have begun it

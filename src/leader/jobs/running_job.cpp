@@ -22,7 +22,7 @@ std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const 
     if (const std::vector<NodeId>& holders = version.holders(range); !holders.empty())
       copy_bytes += context.files.bytes_of_copy(holders.back(), version.file(range));
   }
-  return Base{version, context.records.get<pb::Plan>("plan", record.base_job()).value_or(pb::Plan()),
+  return Base{version, plan_of(context.records, version),
               report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes), copy_bytes,
               [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); }};
 }

@@ -65,6 +65,7 @@ void Inventories::take(NodeId node, const pb::Inventory& inventory) {
     *state.reporting_in.emplace().mutable_heartbeat() = inventory.heartbeat();
   }
   state.version = inventory.version();
+  state.ahead.clear();  // it may be older than they are, and undo them
   for (const pb::FileName& name : inventory.removed()) {
     state.relisted.erase(to_key(name));
     index_.remove(node, name);
@@ -118,16 +119,18 @@ void Inventories::set_open_jobs(Ids jobs) {
   }
 }
 
-// Only the very next change is taken, so a receipt can never hide a removal or undo one.
+// Several nodes store files on one, so its receipts come in any order. The version rises only as far as none
+// is missing, so a receipt can never hide a removal or undo one. The last order to end has any gap listed.
 bool Inventories::take_receipt(const pb::Receipt& receipt) {
   if (!world_.up(receipt.node()) || receipt.incarnation() != calls_.session(receipt.node()).incarnation)
     return false;
   Node& state = nodes_[receipt.node()];
   if (receipt.version() <= state.version) return true;
-  if (state.asking || receipt.version() != state.version + 1) return false;
-  state.version = receipt.version();
+  if (state.asking || (receipt.version() != state.version + 1 && state.changes_due == 0)) return false;
+  state.ahead.insert(receipt.version());
+  while (state.ahead.erase(state.version + 1) > 0) ++state.version;
   add_file(receipt.node(), receipt.info());
-  return true;
+  return state.ahead.empty() || state.changes_due > 0;
 }
 
 void Inventories::refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {
@@ -185,7 +188,7 @@ void Inventories::order_deletion(NodeId node, pb::Request order, Charge charge) 
     const auto ended = deletions_.extract(job);
     for (const Done& done : ended.mapped().waiting) done();
   };
-  calls_.call_with_retry(node, std::move(order), charge, [=, this](const Reply& reply) {
+  calls_.call_in_bundle(node, std::move(order), charge, [=, this](const Reply& reply) {
     expect_changes(node, -1);
     const bool stands = calls_.session(node).generation == generation;
     if (reply.error && stands) calls_.lose(node, reply.error->what());

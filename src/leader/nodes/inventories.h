@@ -60,6 +60,7 @@ class Inventories {
  private:
   struct Node {
     uint64_t version = 0;
+    std::set<uint64_t> ahead;  // the later versions whose receipts have been taken
     uint64_t fence = 0;
     bool asking = false;
     std::optional<pb::Inventory> reporting_in;  // has the heartbeat of a whole inventory, until its last page

@@ -6,10 +6,13 @@ namespace prefixsort {
 
 void NodeCalls::call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms,
                      Network::Callback done) {
+  send_bundles();  // so that no order to stop leaves before its command
   request.set_epoch(epoch_);
+  ++open_calls_;
   env_.call(node, request.SerializeAsString(), {charge, timeout_ms, Lane::kControl},
             [this, charge, mailbox = mailbox_, done = std::move(done)](Reply reply) {
               mailbox->post([=, this, reply = std::move(reply)]() mutable {
+                --open_calls_;
                 hooks_.heard(reply.from, env_.steady_ms());
                 // The second hop of a command is small, and the nodes' fixed costs have room for it.
                 if (reply.relayed) pay(charge, reply.request_wire_bytes + reply.reply_wire_bytes);
@@ -44,6 +47,52 @@ void NodeCalls::try_call(NodeId node, pb::Request request, Charge charge, Networ
        });
 }
 
+void NodeCalls::call_in_bundle(NodeId node, pb::Request request, Charge charge, Network::Callback done) {
+  if (unsent_.empty()) mailbox_->post([this] { send_bundles(); });
+  auto& [all, bundle] = unsent_[{charge.tag(), charge.job, node}];
+  bundle.node = node;
+  bundle.charge = charge;
+  bundle.unanswered[all.bundle().requests_size()] = std::move(done);
+  *all.mutable_bundle()->add_requests() = std::move(request);
+}
+
+void NodeCalls::send_bundles() {
+  for (auto unsent = std::exchange(unsent_, {}); !unsent.empty(); unsent.erase(unsent.begin())) {
+    auto& [all, bundle] = unsent.begin()->second;
+    auto& requests = *all.mutable_bundle()->mutable_requests();
+    if (requests.size() == 1) {
+      call_with_retry(bundle.node, std::move(requests[0]), bundle.charge, std::move(bundle.unanswered[0]));
+      continue;
+    }
+    for (pb::Request& request : requests) request.clear_serial();
+    all.set_serial(bundle.serial = next_serial());
+    await_answers(std::move(all), std::make_shared<Bundle>(std::move(bundle)));
+  }
+}
+
+void NodeCalls::await_answers(pb::Request request, const std::shared_ptr<Bundle>& bundle) {
+  const auto take = [this, bundle, generation = sessions_[bundle->node].generation](Reply reply) {
+    auto all = reply.error ? pb::BundleAnswers() : parse<pb::BundleAnswers>(std::exchange(reply.body, {}));
+    for (pb::BundleAnswers::Answer& answer : *all.mutable_answers()) {
+      Reply own{.body = std::move(*answer.mutable_body()), .from = reply.from};
+      if (answer.has_fault())
+        own.error.emplace(static_cast<Fault>(answer.fault()), std::exchange(own.body, {}));
+      if (const auto done = bundle->unanswered.extract(answer.position())) done.mapped()(std::move(own));
+    }
+    if (!reply.error && sessions_[bundle->node].generation != generation)
+      reply.error.emplace(Fault::kUnreachable, "the node was declared lost");
+    if (reply.error) {
+      for (const auto& [position, done] : std::exchange(bundle->unanswered, {})) done(reply);
+    }
+    if (bundle->unanswered.empty()) return;
+    pb::Request rest;
+    rest.set_serial(next_serial());
+    rest.mutable_bundle()->set_continues(bundle->serial);
+    await_answers(std::move(rest), bundle);
+  };
+  call_with_retry(bundle->node, std::move(request), bundle->charge, take);
+}
+
 void NodeCalls::set_payer(uint64_t job, std::function<bool(uint64_t)> pay) {
   payers_.erase(job);
   if (pay) payers_[job] = std::move(pay);
@@ -55,6 +104,7 @@ bool NodeCalls::pay(Charge charge, uint64_t bytes) {
 }
 
 void NodeCalls::hang_up(NodeId node) {
+  send_bundles();
   ++sessions_[node].generation;
   env_.disconnect(node);
 }

@@ -39,6 +39,12 @@ class NodeCalls {
   void call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done) {
     try_call(node, std::move(request), charge, std::move(done), {});
   }
+  // The same, but such requests to one node go as a bundle (protocol/bundles.h) if no other call comes
+  // between them, and the leader's step does not end.
+  void call_in_bundle(NodeId node, pb::Request request, Charge charge, Network::Callback done);
+  size_t open_calls() const { return open_calls_; }
+  // For a command that must be carried out only once.
+  uint64_t next_serial() { return ++last_serial_; }
   // Takes sorting bytes from a running job, if it has that many. Null once it has ended.
   void set_payer(uint64_t job, std::function<bool(uint64_t)> pay);
   // For a caller that cannot go on with the node. It leads to `hang_up`.
@@ -52,6 +58,15 @@ class NodeCalls {
     int64_t first_ms = 0;
   };
 
+  struct Bundle {
+    NodeId node = kNoNode;
+    Charge charge;
+    uint64_t serial = 0;
+    std::map<uint32_t, Network::Callback> unanswered{};  // by position
+  };
+
+  void send_bundles();
+  void await_answers(pb::Request request, const std::shared_ptr<Bundle>& bundle);
   void try_call(NodeId node, pb::Request request, Charge charge, Network::Callback done, Failures failures);
   bool pay(Charge charge, uint64_t bytes);
 
@@ -61,6 +76,10 @@ class NodeCalls {
   const World& world_;
   Hooks hooks_;
   std::vector<Session> sessions_;
+  uint64_t last_serial_ = 0;
+  size_t open_calls_ = 0;
+  // By the charge's tag, the job and the node. So sorting, which the job waits for, leaves first.
+  std::map<std::tuple<uint64_t, uint64_t, NodeId>, std::pair<pb::Request, Bundle>> unsent_;
   std::map<uint64_t, std::function<bool(uint64_t)>> payers_;  // by job
 };
 

@@ -32,6 +32,8 @@ void NodeRegistry::follow(const ClusterFile& cluster) {
     view.drained = config.drained;
   }
   world_.copy_sets = CopySets(cluster);
+  constexpr size_t kManyNodes = 64;
+  world_.spared = cluster.nodes.size() >= kManyNodes ? env_.self : kNoNode;
   ++world_.version;
 }
 
@@ -239,7 +241,7 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
       order.has_check_files() && order.check_files().names(0).kind() == pb::KIND_SEGMENT;
   // Only the first round of an audit needs the inventory, for attempts that ended unheard.
   const bool changes_nothing = order.has_cancel() || order.audit().counts() || checks_segments;
-  const uint64_t serial = ++last_serial_;
+  const uint64_t serial = calls_.next_serial();
   // These pull from origins without waiting for them, or send to a node that an earlier leader chose.
   const bool needs_any = order.run_range().race() || order.has_rebuild() || order.has_await_range();
   if (needs_any || command.target != kNoNode)
@@ -277,6 +279,9 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
     inventories_.refresh({changed.begin(), changed.end()}, {job, charge.counter},
                          [settled, outcome] { settled(outcome); });
   };
+  // A holder's updates are many, and end at about the same time.
+  if (checks_segments || (order.run_range().has_update() && !order.run_range().update().by_heads()))
+    return calls_.call_in_bundle(node, std::move(command.request), charge, answered);
   calls_.call_with_retry(node, std::move(command.request), charge, answered);
 }
 

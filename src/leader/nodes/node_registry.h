@@ -87,7 +87,6 @@ class NodeRegistry {
   NodeCalls calls_;
   Inventories inventories_;
   std::map<uint64_t, Dependent> dependents_;  // by serial
-  uint64_t last_serial_ = 0;
   NodeId next_in_roll_call_ = 0;
   int64_t gathering_ms_ = 0;  // how long the leader had listened when the roll call was last under way
   bool assembled_ = false;

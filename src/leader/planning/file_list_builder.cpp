@@ -38,11 +38,13 @@ void FileListBuilder::collect(const Ids& sources) {
     request.set_get_digests(source);
     const uint64_t offset = record_.spec().input_kind() == pb::INPUT_LOCAL ? offset_of(origin_of(source)) : 0;
     ++open_calls_;
-    job_.call(origin_of(source), request, 0, [=, this](const Reply& reply) {
+    const auto take = [=, this](const Reply& reply) {
       --open_calls_;
       if (reply.error) digests_.reset();
       if (digests_) digests_->add(parse<pb::FileDigests>(reply.body), offset);
-    });
+    };
+    job_.context.calls.call_in_bundle(origin_of(source), request, job_.charge(),
+                                      job_.until_verdict.bind(take));
   }
 }
 

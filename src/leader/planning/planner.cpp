@@ -95,6 +95,11 @@ void Planner::begin(const SourceSet& source_set) {
   draft.sizing = size_job(draft.source_set, shape(), job_.record.spec().optimize_cpu());
   draft.sampling = !job_.plan && !source_set.sources.empty() && (draft.sizing.ranges > 1 || job_.base);
   if (!draft.sampling || !awaits_sorts(draft)) size_and_train(draft);
+  if (!job_.plan &&
+      FewKeys::suit(job_, source_set, bytes_for_ranges(draft.source_set, shape(), draft.sizing))) {
+    draft.few_keys.emplace(job_, source_set);
+    draft.sampling = false;
+  }
   if (!draft.sampling) return;
   pb::Request request;
   *request.mutable_take_sample() = draft.sizing.sampling;
@@ -155,6 +160,7 @@ bool Planner::advance() {
   if (!draft_) guess();
   if (!draft_ || draft_->sampling || (draft_->probe && !draft_->probe->done())) return false;
   Draft& draft = *draft_;
+  if (draft.few_keys && !draft.few_keys->done()) return false;
   while (!job_.plan && !draft.plan && draft.with_base && job_.base) {
     if (draft.proof && !draft.proof->done()) return false;
     try_base(draft, *job_.base);
@@ -182,6 +188,7 @@ bool Planner::advance() {
 
 // If that does not serve, the job becomes a first night. One that has only keys to add cannot.
 void Planner::try_base(Draft& draft, const Base& base) {
+  if (draft.few_keys) draft.sample = draft.few_keys->keys();
   Night night{base,         draft.source_set, draft.sample, has_only_changes(job_, draft.source_set),
               std::nullopt, most_ranges()};
   if (draft.probe) {
@@ -193,6 +200,8 @@ void Planner::try_base(Draft& draft, const Base& base) {
   night.may_join = draft.proof && draft.sizing.training.max_bytes() == 0;
   Update update = plan_update(night, shape(), draft.sizing);
   draft.plan = std::move(update.plan);
+  if (draft.plan && draft.few_keys && draft.few_keys->has_all())
+    leave_gaps(*draft.plan, night, job_.record.spec().layout(), job_.world);
   if (draft.plan) return;
   if (update.wanted_bytes > 0) return find_funds(draft, base, update.wanted_bytes);
   job_.report.set_base_unused(update.why_not);
@@ -221,12 +230,13 @@ void Planner::store(Draft& draft) {
     if (draft.source_set.is_open) draft.plan->set_stray(stray_of(draft.source_set, *draft.plan, draft.skew));
   }
   const uint64_t bytes = memory.job_bytes(draft.plan->weights_size());
-  memory.check(bytes);
-  if (!memory.fits_now(bytes)) return;
+  if (!memory.admits(job_.record.spec(), bytes)) return;
   const uint64_t job = job_.record.id();
   // A later leader cannot learn from a node that is lost what it has read.
-  job_.context.records.write(Records::Change().put("plan", job, *draft.plan).put_report(job, job_.report),
-                             job_.charge());
+  Records::Change change;
+  change.put("plan", job, *draft.plan).put_report(job, job_.report);
+  if (stores_base_with_plan(job_.record.spec())) change.put_job(job_.context.records.job(job));
+  job_.context.records.write(change, job_.charge());
   memory.reserve(job, bytes);
   job_.plan = std::move(draft.plan);
 }

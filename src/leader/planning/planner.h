@@ -3,8 +3,14 @@
 #include "job/planning/sizing.h"
 #include "leader/planning/base_probe.h"
 #include "leader/planning/base_proof.h"
+#include "leader/planning/few_keys.h"
 
 namespace prefixsort {
+
+// Any leader would choose the same base for a merge, or fail it. For an upload, that saves a write.
+inline bool stores_base_with_plan(const pb::JobSpec& spec) {
+  return spec.merge() && spec.input_kind() == pb::INPUT_UPLOAD;
+}
 
 // Has a job's keys sampled and its text model trained, cuts its ranges, stores that plan, and shares it with
 // the nodes. A failed call costs only balance or bytes, so after a few tries the plan is made without it.
@@ -27,6 +33,7 @@ class Planner {
     uint64_t listed_credit = 0;  // of the sources, before they were sampled
     KeyList sample;
     float skew = 0;
+    std::optional<FewKeys> few_keys;
     std::optional<BaseProbe> probe;
     std::optional<BaseProof> proof;
     std::optional<pb::Plan> plan;  // until it is stored

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "leader/tables/manifests.h"
+
 namespace prefixsort {
 
 auto KeptDigests::lists(uint64_t job, pb::Kind kind) {
@@ -34,6 +36,7 @@ void KeptDigests::follow_records() {
   if (std::exchange(records_version_, records_.version()) == records_.version()) return;
   for (const pb::Kind kind : {pb::KIND_SEGMENT, pb::KIND_CHUNK}) {
     Ids jobs = records_.jobs_with(kind == pb::KIND_SEGMENT ? "manifest" : "chunks");
+    if (kind == pb::KIND_SEGMENT) std::ranges::copy(records_.jobs_with("layer"), std::back_inserter(jobs));
     std::ranges::sort(jobs);
     for (const uint64_t job : jobs) {
       if (!std::ranges::binary_search(listing_jobs_[kind], job)) add_record(kind, job);
@@ -53,7 +56,7 @@ void KeptDigests::add_record(pb::Kind kind, uint64_t job) {
     for (const pb::Chunk& chunk : dataset.chunks())
       lists[{job, kind, job}].emplace_back(chunk.id(), chunk.totals().digest());
   } else {
-    const auto manifest = records_.get<pb::Manifest>("manifest", job).value_or(pb::Manifest());
+    const auto manifest = find_layer(records_, job).value_or(pb::Manifest());
     for (const pb::Manifest::Range& range : manifest.ranges())
       lists[{range.job() != 0 ? range.job() : job, kind, job}].emplace_back(range.attempt(),
                                                                             range.kept().digest());

@@ -69,20 +69,13 @@ TableManager::TableManager(LeaderContext& context)
 
 TableManager::Kept& TableManager::kept(uint64_t job) {
   if (const auto found = kept_.find(job); found != kept_.end()) return found->second;
-  StoredVersion subject{context_.records.job(job)};
-  const auto manifest = context_.records.get<pb::Manifest>("manifest", job);
-  const auto plan = context_.records.get<pb::Plan>("plan", job);
-  const auto chunks = context_.records.get<pb::Dataset>("chunks", job);
-  if (manifest && plan) {
-    subject.manifest = *manifest;
-    subject.splitters = KeyList(plan->splitters());
-    for (const pb::Manifest::Range& range : manifest->ranges()) {
-      if (range.job() != 0) subject.files[range.job()] = &context_.files.of_job(range.job());
-    }
-  } else if (chunks && !subject.record.has_spec()) {
-    subject.dataset = *chunks;
-  } else {
-    fail(Fault::kMissing, "that version has been replaced or removed, and cleared away; read the table anew");
+  const pb::JobRecord& record = context_.records.job(job);
+  const auto chunks = record.has_spec() ? std::nullopt : context_.records.get<pb::Dataset>("chunks", job);
+  StoredVersion subject = chunks ? StoredVersion{record} : load_version(context_.records, job, &layers_);
+  if (chunks) subject.dataset = *chunks;
+  for (int range = 0; range < subject.manifest.ranges_size(); ++range) {
+    if (const uint64_t maker = subject.range(range).job(); maker != 0)
+      subject.files[maker] = &context_.files.of_job(maker);
   }
   const auto report = context_.records.get<pb::Report>("report", job);
   const bool recorded = !report || report->mirrored_ms() != 0;
@@ -249,6 +242,9 @@ uint64_t TableManager::add_version(const pb::JobRecord& job, Records::Change& ch
     return other == job.id() ? mirror_state_at_commit(job) : mirror_state(context_.records.job(other));
   });
   change.put_table(spec.table(), table);
+  // Clearing away calls every node, and should not hold up the job's last count.
+  if (const int64_t now_ms = context_.host.steady_ms(); next_clearing_ms_ + kLeaderTickMs < now_ms)
+    next_clearing_ms_ = now_ms + (3 * std::ssize(context_.world.nodes));
   return table.last_number();
 }
 
@@ -403,6 +399,12 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
       charge = clearing_charge(context_.records.job(job));
     }
   }
+  std::set<uint64_t> layers;
+  for (const uint64_t job : context_.records.jobs_with("manifest")) {
+    if (dead(job) || context_.records.job(job).base_job() == 0) continue;
+    for (const Manifest::Layer& layer : repairer(job).subject().manifest.layers()) layers.insert(layer.job);
+  }
+  keep_needed_layers(context_.records, layers, dead, change);
   Ids reported = context_.records.jobs_with("report");
   std::erase_if(reported, [&](uint64_t job) {
     if (!dead(job)) return true;

@@ -7,6 +7,7 @@
 #include "job/copies/rebalancer.h"
 #include "job/copies/replica_repairer.h"
 #include "leader/context.h"
+#include "leader/tables/manifests.h"
 #include "leader/tables/pins.h"
 
 namespace prefixsort {
@@ -82,6 +83,7 @@ class TableManager {
   LeaderContext& context_;
   std::map<uint64_t, Kept> kept_;
   std::map<uint64_t, Kept> uploads_;
+  SharedLayers layers_;
   Pins pins_;
   std::map<uint64_t, bool> was_mirrored_;  // of replaced tables, so that listing jobs reads no reports
   bool may_drop_versions_ = true;          // a mirror has ended since the last look

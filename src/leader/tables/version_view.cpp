@@ -84,13 +84,6 @@ pb::TableView VersionView::open(const pb::OpenTable& request, uint64_t number, c
   return view;
 }
 
-StoredVersion load_version(const Records& records, uint64_t job) {
-  auto manifest = records.get<pb::Manifest>("manifest", job);
-  const auto plan = records.get<pb::Plan>("plan", job);
-  if (!manifest || !plan) fail(Fault::kMissing, "that version has been cleared away");
-  return {records.job(job), std::move(*manifest), KeyList(plan->splitters())};
-}
-
 pb::Table::Version version_named(const Records& records, const std::string& name) {
   const auto [table, number] = VersionName::parse(name);
   return find_version(records.table(table), table, number);

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "job/copies/stored_version.h"
 #include "leader/tables/hidden_lists.h"
+#include "leader/tables/manifests.h"
 
 namespace prefixsort {
 
@@ -25,8 +25,6 @@ class VersionView {
   Place place_;
 };
 
-// Without its files. Throws kMissing.
-StoredVersion load_version(const Records& records, uint64_t job);
 // The version that NAME or NAME@NUMBER stands for. Throws kMissing.
 pb::Table::Version version_named(const Records& records, const std::string& name);
 

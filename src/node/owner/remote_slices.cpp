@@ -31,7 +31,7 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
       outcome_(books.outcome),
       slices_(source_set_.size()) {
   const auto lock = node_.puller.lock();
-  node_.puller.join(*this);
+  node_.puller.join(*this, &task);
 }
 
 RemoteSlices::~RemoteSlices() {

@@ -1,0 +1,128 @@
+#include "leader/tables/manifests.h"
+
+#include <numeric>
+#include <span>
+
+namespace prefixsort {
+namespace {
+
+template <typename Value>
+Value found_or_gone(std::optional<Value> value) {
+  if (!value)
+    fail(Fault::kMissing, "that version has been replaced or removed, and cleared away; read the table anew");
+  return std::move(*value);
+}
+
+template <typename Value>
+std::shared_ptr<const Value> share(std::map<uint64_t, std::weak_ptr<const Value>>& known, uint64_t job,
+                                   const auto& make) {
+  std::shared_ptr<const Value> value = known[job].lock();
+  if (value) return value;
+  std::erase_if(known, [](const auto& entry) { return entry.second.expired(); });
+  known[job] = value = std::make_shared<const Value>(make());
+  return value;
+}
+
+std::string splitters_of(const Records& records, uint64_t job, const pb::Manifest& layer) {
+  return layer.has_splitters() ? layer.splitters()
+                               : found_or_gone(records.get<pb::Plan>("plan", job)).splitters();
+}
+
+}  // namespace
+
+std::optional<pb::Manifest> find_layer(const Records& records, uint64_t job) {
+  return records.get<pb::Manifest>(records.has("manifest", job) ? "manifest" : "layer", job);
+}
+
+StoredVersion load_version(const Records& records, uint64_t job, SharedLayers* shared) {
+  SharedLayers none;
+  if (shared == nullptr) shared = &none;
+  auto own = std::make_shared<const pb::Manifest>(found_or_gone(records.get<pb::Manifest>("manifest", job)));
+  Manifest manifest;
+  for (const uint64_t writer : own->layers()) {
+    manifest.add({writer, share(shared->lines, writer, [&] {
+                    pb::Manifest layer = found_or_gone(find_layer(records, writer));
+                    for (pb::Manifest::Range& line : *layer.mutable_ranges())
+                      line.set_job(line.job() != 0 ? line.job() : writer);
+                    return layer;
+                  })});
+  }
+  manifest.add({job, std::move(own)});
+  const Manifest::Layer& first = manifest.layers().front();
+  auto splitters = share(shared->splitters, first.job,
+                         [&] { return KeyList(splitters_of(records, first.job, *first.lines)); });
+  return {records.job(job), std::move(manifest), std::move(splitters)};
+}
+
+pb::Plan plan_of(const Records& records, const StoredVersion& version) {
+  pb::Plan plan = records.get<pb::Plan>("plan", version.record.id()).value_or(pb::Plan());
+  if (!plan.has_gaps()) return plan;
+  plan.Clear();
+  plan.set_splitters(version.splitters.stored());
+  for (size_t number = 0; number < version.items(); ++number) {
+    const uint64_t bytes = version.range(number).front_coded_bytes();
+    plan.add_weights(static_cast<uint32_t>(std::min<uint64_t>(bytes >> 8, 1 << 30)) + 1);
+    plan.set_front_coded_bytes(plan.front_coded_bytes() + bytes);
+  }
+  return plan;
+}
+
+pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVersion* base,
+                        const std::function<bool(uint64_t bytes)>& pay) {
+  const auto scaled = [](auto bytes, auto times, auto over) {
+    return static_cast<uint64_t>(static_cast<double>(bytes) * static_cast<double>(times) /
+                                 std::max(1.0, static_cast<double>(over)));
+  };
+  if (!plan.has_gaps()) {
+    const double weight = std::accumulate(plan.weights().begin(), plan.weights().end(), 0.0);
+    for (int at = 0; at < lines.ranges_size(); ++at)
+      lines.mutable_ranges(at)->set_front_coded_bytes(
+          scaled(plan.front_coded_bytes(), plan.weights(at), weight));
+    return lines;
+  }
+  std::map<uint64_t, pb::Manifest::Range> taken;
+  for (int at = 0; const uint64_t number : to_ids(lines.numbers())) {
+    pb::Manifest::Range& line = *lines.mutable_ranges(at++);
+    const pb::Manifest::Range& before = base->range(number);
+    line.set_front_coded_bytes(
+        scaled(before.front_coded_bytes(), line.distinct_keys(), before.distinct_keys()));
+    taken[number] = std::move(line);
+  }
+  pb::Manifest layer;
+  std::span below = base->manifest.layers();
+  for (; !below.empty(); below = below.first(below.size() - 1)) {
+    const pb::Manifest& top = *below.back().lines;
+    if (top.ranges_size() > 2 * std::ssize(taken) ||
+        !pay(top.ByteSizeLong() + (below.size() == 1 ? base->splitters.bytes() : 0)))
+      break;
+    const Ids numbers = to_ids(top.numbers());
+    for (int at = 0; at < top.ranges_size(); ++at) {
+      const auto [line, is_new] = taken.emplace(below.size() == 1 ? at : numbers[at], top.ranges(at));
+      if (is_new && line->second.job() == 0) line->second.set_job(below.back().job);
+    }
+  }
+  Ids numbers;
+  for (auto& [number, line] : taken) {
+    numbers.push_back(number);
+    *layer.add_ranges() = std::move(line);
+  }
+  for (const Manifest::Layer& kept : below) layer.add_layers(kept.job);
+  if (below.empty()) layer.set_splitters(base->splitters.stored());
+  if (!below.empty()) *layer.mutable_numbers() = to_id_set(numbers);
+  return layer;
+}
+
+void keep_needed_layers(const Records& records, const std::set<uint64_t>& needed,
+                        const std::function<bool(uint64_t job)>& is_dead, Records::Change& change) {
+  for (const uint64_t job : records.jobs_with("layer")) {
+    if (!needed.contains(job)) change.drop("layer", job);
+  }
+  for (const uint64_t job : needed) {
+    if (!is_dead(job) || !records.has("manifest", job)) continue;
+    pb::Manifest layer = found_or_gone(find_layer(records, job));
+    if (layer.layers().empty()) layer.set_splitters(splitters_of(records, job, layer));
+    change.put("layer", job, layer);
+  }
+}
+
+}  // namespace prefixsort
