@@ -3,7 +3,7 @@
 //   block    low half of the body's checksum:4 | sized body
 //   body     sized tails (tail_column.cpp), only if the model packs tails | packed columns
 //
-//   by the model      bytes of numbers | numbers (automaton.cpp) | bytes of text | text (text/pack.cpp)
+//   by the model      the text and its numbers (text/pack.cpp), which do not start with 0
 //   or in general     0 | sized numbers (codec.cpp) | text (codec.cpp)
 //
 // The columns have, for each entry:
@@ -158,7 +158,8 @@ void BlockBuilder::pack_columns() {
   }
   const size_t start = body_.size();
   const auto raw_bytes = static_cast<double>(columns_.text.size() + columns_.numbers.size());
-  const size_t model_bytes = pack_by_model(body_) ? body_.size() - start : SIZE_MAX;
+  text::pack_text(model_->codes().word_model(), columns_.text.view(), Padded(columns_.numbers.view()), body_);
+  const size_t model_bytes = body_.size() - start;
   const size_t losses = std::exchange(losses_, 0);
   general_share_ *= 0.997;
   if (static_cast<double>(model_bytes) <= general_share_ * raw_bytes) return;
@@ -169,20 +170,6 @@ void BlockBuilder::pack_columns() {
   body_.replace(start, std::string::npos, spare_);
   losses_ = losses + 1;
   general_blocks_left_ = std::min(losses_ / 4, kMostBlocksBetweenTries);
-}
-
-bool BlockBuilder::pack_by_model(std::string& out) {
-  const KeyModel::Codes& codes = model_->codes();
-  const std::string_view numbers = columns_.numbers.view();
-  append_varint(out, numbers.size());
-  codes.numbers.put(std::span(reinterpret_cast<const uint8_t*>(numbers.data()), numbers.size()),
-                    number_space_, out);
-  append_varint(out, columns_.text.size());
-  const size_t start = out.size();
-  out.resize(start + columns_.text.size());
-  out.resize(start +
-             text::pack_text(codes.word_model(), columns_.text.view(), std::span(out).subspan(start)));
-  return out.size() > start;
 }
 
 void BlockBuilder::pack_generally(std::string& out) const {

@@ -11,7 +11,6 @@
 #include "format/codec.h"
 #include "format/key_model.h"
 #include "tails/tail_column.h"
-#include "text/automaton.h"
 
 namespace prefixsort {
 
@@ -83,7 +82,6 @@ class BlockBuilder {
   void add_with_tail(const Entry& entry, Padded key, Padded packed_tail);
   void start_block();
   void pack_columns();
-  bool pack_by_model(std::string& out);
   void pack_generally(std::string& out) const;
 
   std::shared_ptr<const KeyModel> model_;
@@ -106,7 +104,6 @@ class BlockBuilder {
   ByteBuffer packed_tail_;
   std::string spare_;
   std::string body_;
-  text::Automaton::Workspace number_space_;
 };
 
 }  // namespace prefixsort

@@ -37,12 +37,7 @@ void BlockIterator::load(std::string_view stored_blocks, std::string_view base) 
   ByteReader frame(stored_blocks);
   take_record<uint32_t>(frame);
   ByteReader body(frame.sized());
-  if (!model_->empty()) {  // its codes read past the end, and tails are read later
-    body_.clear();
-    copy_text(body.rest(), body_.extend(body.rest().size()));
-    body = ByteReader(body_.view());
-  }
-  const Padded tails(tails_ ? body.sized() : "");
+  const Padded tails = tails_ ? with_padding(body.sized(), tail_column_) : Padded();
   unpack_columns(body);
   const Extent extent = list_rows(base.size());
   if (tails_) tails_->open(tails, tails.empty() && gives_ == Gives::kHeads ? 0 : extent.tails);
@@ -63,21 +58,15 @@ void BlockIterator::load(std::string_view stored_blocks, std::string_view base) 
 }
 
 void BlockIterator::unpack_columns(ByteReader body) {
-  const uint64_t number_bytes = body.varint();
-  if (number_bytes == 0) {
-    unpack(body.sized(), kMostNumberBytes, numbers_);
-    text_.reserve(std::min(unpacked_bytes_of(body.rest()), kMostBlockBytes) + kPaddingBytes);
-    return unpack(body.rest(), kMostBlockBytes, text_);
+  if (ByteReader(body).varint() != 0) {
+    require(model_->codes().words.has_value());
+    text::unpack_text(model_->codes().word_model(), body.rest(), kMostBlockBytes, text_, numbers_);
+    return require(numbers_.size() <= kMostNumberBytes);
   }
-  const KeyModel::Codes& codes = model_->codes();
-  require(codes.words && number_bytes <= kMostNumberBytes);
-  numbers_.resize(number_bytes);
-  codes.numbers.take(body, std::span(reinterpret_cast<uint8_t*>(numbers_.data()), number_bytes));
-  const uint64_t text_bytes = body.varint();
-  require(text_bytes <= kMostBlockBytes);
-  text_.reserve(text_bytes + kPaddingBytes);
-  text_.resize(text_bytes);
-  require(text::unpack_text(codes.word_model(), body.rest(), text_));
+  body.varint();
+  unpack(body.sized(), kMostNumberBytes, numbers_);
+  text_.reserve(std::min(unpacked_bytes_of(body.rest()), kMostBlockBytes) + kPaddingBytes);
+  unpack(body.rest(), kMostBlockBytes, text_);
 }
 
 BlockIterator::Extent BlockIterator::list_rows(size_t base_bytes) {

@@ -99,7 +99,7 @@ class BlockIterator {
   std::shared_ptr<const KeyModel> model_;
   Gives gives_;
 
-  ByteBuffer body_;
+  ByteBuffer tail_column_;
   std::string numbers_;
   std::string text_;
   std::string base_;

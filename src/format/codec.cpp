@@ -27,9 +27,9 @@
 namespace prefixsort {
 namespace {
 
-enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts, kHuffman, kChain, kFields = 8 };
+enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts, kHuffman, kFields = 8 };
 constexpr unsigned kMethodBits = 3;
-static_assert(static_cast<char>(Method::kChain) < kForeignMethod);
+static_assert(static_cast<char>(Method::kHuffman) < kForeignMethod);
 
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
@@ -40,8 +40,6 @@ Method method_of(std::string_view packed) {
   const auto method = static_cast<Method>(header % (1U << kMethodBits));
   return method == Method::kPlain && header != 0 ? Method::kFields : method;
 }
-
-bool has_chain(const TextModel* model) { return model != nullptr && model->tables().chain.has_value(); }
 
 // What LZ4 leaves of a short piece from the middle, in thousandths: a quick measure of how little it repeats.
 size_t unrepeated_thousandths(std::string_view raw) {
@@ -80,7 +78,7 @@ bool unpack_fields(ByteReader body, std::string& raw) {
   return body.done() && join_fields(streams, raw);
 }
 
-bool unpack_body(Method method, std::string_view body, const TextModel* model, std::string& raw) {
+bool unpack_body(Method method, std::string_view body, std::string& raw) {
   switch (method) {
     case Method::kLz4:
       return raw.size() <= LZ4_MAX_INPUT_SIZE && body.size() <= LZ4_MAX_INPUT_SIZE &&
@@ -89,10 +87,6 @@ bool unpack_body(Method method, std::string_view body, const TextModel* model, s
     case Method::kZstd:
     case Method::kHuffman:
       return zstd_unpack(body, raw);
-    case Method::kChain:
-      return has_chain(model) && model->tables().chain->unpack(body, raw);
-    case Method::kModel:
-      return model != nullptr && text::unpack_text(model->tables().model, body, raw);
     case Method::kCounts:
       return text::unpack_by_counts(body, raw);
     case Method::kFields:
@@ -175,13 +169,6 @@ class Packer {
       attempt(raw_.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
   }
 
-  // zstd leaves a little over half of what LZ4 leaves of a short piece.
-  void pack_balanced() {
-    if (has_chain(model_)) attempt(Method::kChain);
-    if (packed_bytes() == 0 || packed_bytes() * 1000 / raw_.size() > unrepeated_thousandths(raw_) * 5 / 8)
-      attempt(Method::kZstd);
-  }
-
   void pack_smallest() {
     zstd_level_ = 3;
     if (model_ != nullptr) attempt(Method::kModel);
@@ -218,10 +205,11 @@ class Packer {
         return zstd_pack(raw_, zstd_level_, room);
       case Method::kHuffman:
         return pack_without_repeats(raw_, least_ascii_bytes_, room);
-      case Method::kChain:
-        return model_->tables().chain->pack(raw_, room);
-      case Method::kModel:
-        return text::pack_text(model_->tables().model, raw_, room);
+      case Method::kModel: {
+        std::string packed;
+        text::pack_text(model_->tables().model, raw_, {}, packed);
+        return packed.size() <= room.size() ? packed.copy(room.data(), room.size()) : 0;
+      }
       case Method::kCounts:
         return text::pack_by_counts(raw_, room);
       default:
@@ -254,7 +242,7 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
   } else if (codec == Codec::kNumbers) {
     packer.pack_numbers();
   } else if (codec == Codec::kBalanced) {
-    packer.pack_balanced();
+    packer.attempt(Method::kZstd);
   } else if (codec == Codec::kFast) {
     packer.pack_fast();
   }
@@ -274,6 +262,8 @@ uint64_t unpacked_bytes_of(std::string_view packed) {
   return header == 0 ? reader.rest().size() : header >> kMethodBits;
 }
 
+bool needs_model(std::string_view packed) { return method_of(packed) == Method::kModel; }
+
 void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model) {
   ByteReader reader(packed);
   reader.varint();
@@ -284,8 +274,10 @@ void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const T
     raw.assign(reader.rest());
     return;
   }
+  if (std::string numbers; method == Method::kModel && model != nullptr)
+    return text::unpack_text(model->tables().model, reader.rest(), size, raw, numbers);
   raw.resize(size);
-  if (!unpack_body(method, reader.rest(), model, raw)) fail(Fault::kCorrupt, "a packed block is damaged");
+  if (!unpack_body(method, reader.rest(), raw)) fail(Fault::kCorrupt, "a packed block is damaged");
 }
 
 Codec stored_codec_of(std::string_view packed) {

@@ -12,7 +12,7 @@ class TextModel;
 enum class Codec : uint8_t {
   kNone,
   kFast,      // LZ4, unless a probe of a long text finds few repeats
-  kBalanced,  // zstd level 1, or a model's chain code, which is tighter and faster
+  kBalanced,  // zstd level 1
   kSmall,     // the fewest bytes that one core can keep a thin link busy with; best with a model
   kQuick,     // for stored keys: zstd in two thirds of the time of level 1, for a twentieth more bytes
   kLight,     // Huffman codes alone, in a quarter of that time; but kQuick if the text repeats itself
@@ -22,7 +22,7 @@ enum class Codec : uint8_t {
 };
 
 // Appends `raw`, packed, to `out`. Grows incompressible bytes by 1 at most.
-// `model` is used by kSmall and kBalanced only, and whoever unpacks must then have the same one.
+// `model` is used by kSmall only, and whoever unpacks must then have the same one.
 // Thread-safe; compressor state is kept once a thread.
 void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* model = nullptr);
 
@@ -32,6 +32,7 @@ void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const T
 
 // What a packed block claims to hold.
 uint64_t unpacked_bytes_of(std::string_view packed);
+bool needs_model(std::string_view packed);
 
 // The same as `pack` without a model, after the packed size as a varint.
 void pack_sized(std::string_view raw, Codec codec, std::string& out);

@@ -11,6 +11,7 @@
 #include "base/varint.h"
 #include "format/ascii_frame.h"
 #include "format/codec_zstd.h"
+#include "format/legacy/tight_model.h"
 #include "format/test_old_models.h"
 #include "format/text_model_tables.h"
 #include "gen/test_keys.h"
@@ -156,20 +157,24 @@ TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
       for (size_t times = 1 + random() % 2; times > 0; --times) text += part;
     }
     const text::Model& model = (round % 7 < 4 ? copying : plain).tables().model;
+    const size_t number_bytes = damaging() % 3 * (damaging() % 500);
+    const std::string numbers = noise(damaging, number_bytes + kPaddingBytes);
     std::string first;
     for (const auto level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
       cpu_level = std::min(level, best_cpu_level());
-      std::string packed(20 * text.size() + 100, '\0');
-      packed.resize(text::pack_text(model, text, packed));
-      std::string raw(text.size(), '\0');
-      ASSERT_TRUE(text::unpack_text(model, packed, raw) && raw == text) << "round " << round;
+      std::string packed;
+      text::pack_text(model, text, Padded({numbers.data(), number_bytes}), packed);
+      std::array<std::string, 2> back;
+      text::unpack_text(model, packed, text.size(), back[0], back[1]);
+      ASSERT_TRUE(back[0] == text && back[1] == numbers.substr(0, number_bytes)) << "round " << round;
       if (first.empty()) first = packed;
       ASSERT_TRUE(packed == first) << "round " << round;
     }
     // Both kinds of model, and blocks of several segments, must stand damage too.
-    for (int tries = 0; tries < 10; ++tries) {
-      std::string raw(text.size(), '\0');
-      is_refused([&] { text::unpack_text(model, damage(first, damaging), raw); });
+    for (int tries = 0; tries < 12; ++tries) {
+      cpu_level = std::min(static_cast<CpuLevel>(tries % 3), best_cpu_level());
+      std::array<std::string, 2> back;
+      is_refused([&] { text::unpack_text(model, damage(first, damaging), text.size(), back[0], back[1]); });
     }
   }
 }
@@ -326,63 +331,6 @@ TEST(CodecTest, DamagedFieldsAreRefusedOrHarmless) {
   EXPECT_GT(refused, 300U);
 }
 
-TEST(CodecTest, AChainCodeIsUsedOnlyWhereItBeatsZstd) {
-  Random random(16);
-  const std::string sample = syllables(random, 300'000);
-  EXPECT_FALSE(TextModel(TextModel::train(sample, 100'000)).tables().chain);
-  const TextModel model(TextModel::train(sample, 100'000, true));
-  const std::string text = syllables(random, 50'000);
-  EXPECT_LT(expect_round_trip(text, Codec::kBalanced, &model) * 10,
-            expect_round_trip(text, Codec::kBalanced) * 9);
-  std::string repeated;
-  while (repeated.size() < 50'000) repeated += text.substr(0, 300);
-  for (const std::string& unlike : {draw(random, "ACGT", 50'000), noise(random, 50'000), repeated})
-    EXPECT_LE(expect_round_trip(unlike, Codec::kBalanced, &model),
-              expect_round_trip(unlike, Codec::kBalanced));
-}
-
-TEST(ChainCodeTest, RoundTripsAnyTextOnEveryProcessor) {
-  Random random(17);
-  for (const std::string& sample : {syllables(random, 100'000), lines(random, 100'000), noise(random, 20'000),
-                                    std::string(5000, 'x'), std::string("ab"), std::string()}) {
-    const text::ChainCode chain(text::train_chain(sample));
-    for (size_t round = 0; round < 300; ++round) {
-      cpu_level = std::min(static_cast<CpuLevel>(round % 3), best_cpu_level());
-      const size_t size = round < 40 ? round : random() % 5000;
-      std::string text = random() % 2 == 0 ? sample.substr(0, size) : lines(random, size);
-      text.insert(random() % (text.size() + 1), noise(random, round % 5 == 1 ? random() % 2000 : 0));
-      std::vector<char> packed(2 * text.size() + 100);
-      packed.resize(chain.pack(text, packed));
-      packed.shrink_to_fit();
-      std::vector<char> raw(text.size());
-      ASSERT_TRUE(chain.unpack({packed.data(), packed.size()}, raw) && std::ranges::equal(raw, text))
-          << round;
-    }
-  }
-  cpu_level = best_cpu_level();
-}
-
-TEST(ChainCodeTest, SurvivesDamageToTextAndToItself) {
-  Random random(18);
-  const std::string stored = text::train_chain(lines(random, 50'000));
-  const std::string text = lines(random, 3000);
-  std::string packed(2 * text.size(), '\0');
-  packed.resize(text::ChainCode(stored).pack(text, packed));
-  int refused = 0;
-  for (int round = 0; round < 1000; ++round) {
-    refused += is_refused([&] {
-      const text::ChainCode chain(round % 2 == 0 ? stored : damage(stored, random));
-      const std::string damaged = damage(packed, random);
-      const std::vector<char> exact(damaged.begin(), damaged.end());
-      std::vector<char> raw(text.size());
-      chain.unpack({exact.data(), exact.size()}, raw);
-      chain.pack(text, raw);
-    });
-  }
-  EXPECT_GT(refused, 100);
-  EXPECT_LT(refused, 900);
-}
-
 TEST(CodecTest, SmallNumbersCostLittleMoreThanTheirEntropy) {
   Random random(11);
   using namespace std::string_view_literals;
@@ -469,18 +417,17 @@ void expect_to_read(std::string_view base64, std::array<size_t, 2> sizes) {
                               base64.size(), "\n", nullptr, nullptr, sodium_base64_VARIANT_ORIGINAL),
             0);
   ByteReader fields(sample);
-  const TextModel model(fields.sized());
+  const TightModel model(fields.sized());
   for (const size_t size : sizes) {
     Random random(size);
     const std::string text = lines(random, size);
     const std::string packed(fields.sized());
     std::string raw;
     EXPECT_TRUE(is_refused([&] { unpack(packed, size, raw); })) << "it needs its model";
-    unpack(packed, size, raw, &model);
+    model.unpack(packed, size, raw);
     EXPECT_TRUE(raw == text);
-    expect_round_trip(text, Codec::kSmall, &model);
     for (int round = 0; round < 500; ++round)
-      is_refused([&] { unpack(damage(packed, random), size, raw, &model); });
+      is_refused([&] { model.unpack(damage(packed, random), size, raw); });
   }
 }
 

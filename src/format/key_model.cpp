@@ -1,7 +1,6 @@
 // A stored model. `sized` is a varint length and that many bytes, and either of those parts may be empty.
 //
-//   version:1 | sized tail code (tails/model.cpp) | sized word model (text_model.cpp) |
-//   with a word model, the automaton for numbers (automaton.cpp), packed (codec.cpp)
+//   version:1 | sized tail code (tails/model.cpp) | sized word model (text_model.cpp)
 
 #include "format/key_model.h"
 
@@ -16,20 +15,6 @@ namespace prefixsort {
 namespace {
 
 constexpr char kVersion = 1;
-constexpr size_t kMostAutomatonBytes = 256 << 10;
-
-std::string train_numbers(std::string_view numbers, size_t max_bytes) {
-  constexpr size_t kStretchBytes = 256;
-  std::vector<uint32_t> symbols;
-  for (size_t at = 0; at < numbers.size(); at += kStretchBytes * (1 + (numbers.size() >> 16)))
-    for (const uint8_t byte : numbers.substr(at, kStretchBytes)) symbols.push_back(byte);
-  std::string plain;
-  text::train_automaton(symbols, 2 + (static_cast<float>(symbols.size()) / static_cast<float>(max_bytes)), 4,
-                        plain);
-  std::string packed;
-  pack(plain, Codec::kBalanced, packed);
-  return packed;
-}
 
 class ModelCache {
  public:
@@ -89,17 +74,16 @@ std::string KeyModel::train(const KeySample& sample, size_t max_bytes) {
     columns.add(lcp, key.substr(0, head_bytes.value_or(kept_bytes)).substr(lcp - dropped_bytes), count,
                 !tails.empty() && !head_bytes);
   }
-  const std::string numbers = train_numbers(columns.numbers.view(), max_bytes);
-  const std::string words = TextModel::train(
-      columns.text.view(), max_bytes - std::min(max_bytes, kHeaderBytes + tails.size() + numbers.size()),
-      tails.empty(), static_cast<size_t>(BlockScale::kSmall) << 10);
+  const std::string words =
+      TextModel::train(columns.text.view(), max_bytes - std::min(max_bytes, kHeaderBytes + tails.size()),
+                       columns.numbers.view(), static_cast<size_t>(BlockScale::kSmall) << 10);
   if (tails.empty() && words.empty()) return {};
   std::string stored(1, kVersion);
   for (const std::string& part : {tails, words}) {
     append_varint(stored, part.size());
     stored += part;
   }
-  return words.empty() ? stored : stored + numbers;
+  return stored;
 }
 
 std::shared_ptr<const KeyModel> KeyModel::cached(uint64_t id, const std::function<std::string()>& read) {
@@ -129,20 +113,13 @@ KeyModel::KeyModel(std::string_view stored)
   if (const uint64_t version = parts.varint(); version != kVersion)
     fail(Fault::kCorrupt, "a model of keys has version {}, which a later release wrote", version);
   if (const std::string_view tails = parts.sized(); !tails.empty()) codes_->tails.emplace(tails);
-  const std::string_view words = parts.sized();
-  if (words.empty()) return;
-  codes_->words.emplace(words);
-  std::string plain;
-  unpack(parts.rest(), kMostAutomatonBytes, plain);
-  ByteReader numbers(plain);
-  codes_->numbers = text::Automaton(numbers);
+  if (const std::string_view words = parts.sized(); !words.empty()) codes_->words.emplace(words);
 }
 
 KeyModel::~KeyModel() = default;
 
 size_t KeyModel::memory_bytes() const {
-  return sizeof(Codes) + (2 * stored_.size()) + codes_->numbers.memory_bytes() +
-         (codes_->words ? codes_->word_model().memory_bytes() : 0) +
+  return sizeof(Codes) + stored_.size() + (codes_->words ? codes_->word_model().memory_bytes() : 0) +
          (codes_->tails ? codes_->tails->memory_bytes() : 0);
 }
 

@@ -12,8 +12,7 @@ struct KeyModel::Codes {
   const text::Model& word_model() const { return words->tables().model; }
 
   std::optional<TailCode> tails;
-  std::optional<TextModel> words;  // for heads
-  text::Automaton numbers;         // for LCPs and counts, if there are words
+  std::optional<TextModel> words;  // for heads, LCPs and counts
 };
 
 }  // namespace prefixsort

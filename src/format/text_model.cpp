@@ -1,18 +1,20 @@
 // A stored model:
 //
-//   varint version   varint thousandths that unseen text packed to   packed block
+//   varint version   varint thousandths that unseen text packed to   packed model (text/model.cpp)
 //
-// The block is a sized chain code, which may be empty (text/chain_code.cpp), then the rest (text/model.cpp).
+// Versions 4 and 5 are in legacy/tight_model.cpp.
 
 #include "format/text_model.h"
 
-#include "base/checksum.h"
+#include <algorithm>
+
 #include "format/codec.h"
 #include "format/text_model_tables.h"
 
 namespace prefixsort {
 namespace {
 
+constexpr uint64_t kVersion = 6;
 constexpr size_t kLeastSampleBytes = 4 << 10;
 constexpr size_t kMostSampleBytes = 8 << 20;
 constexpr size_t kLeastModelBytes = 512;
@@ -38,77 +40,55 @@ Sample divide(std::string_view text, size_t most_bytes) {
   return sample;
 }
 
-// Returns nothing unless it is as good as zstd level 1 on text that it has not seen.
-std::string train_chain_if_useful(const Sample& sample) {
-  const std::string chain = text::train_chain(divide(sample.learnt, 256 << 10).learnt);
-  std::string packed;
-  pack(sample.unseen, Codec::kBalanced, packed);
-  if (text::ChainCode(chain).pack(sample.unseen, packed) == 0) return {};
-  // This saves another 3% of the bytes, for eight times the wait.
-  return text::train_chain(divide(sample.learnt, 1 << 20).learnt, 8);
-}
-
 // Returns nothing unless the model beats zstd by a fiftieth on text that it has not seen.
-std::string store_if_useful(std::string_view chain, std::string_view plain, std::string_view unseen) {
+std::string store_if_useful(std::string_view plain, std::string_view unseen) {
   std::string packed;
   pack(unseen, Codec::kSmall, packed);
-  packed.resize(packed.size() - packed.size() / 50);
+  const size_t most_bytes = packed.size() - (packed.size() / 50);
   ByteReader reader(plain);
-  const size_t packed_bytes = text::pack_text(text::Model(reader, text::kModelVersion), unseen, packed);
+  text::pack_text(text::Model(reader), unseen, {}, packed.erase());
   std::string stored;
-  if (packed_bytes == 0) return stored;
-  append_varint(stored, text::kModelVersion);
-  append_varint(stored, packed_bytes * 1000 / unseen.size());
-  std::string both;
-  append_varint(both, chain.size());
-  pack(both.append(chain).append(plain), Codec::kBalanced, stored);
+  if (packed.size() > most_bytes) return stored;
+  append_varint(stored, kVersion);
+  append_varint(stored, packed.size() * 1000 / unseen.size());
+  pack(plain, Codec::kBalanced, stored);
   return stored;
 }
 
 }  // namespace
 
-std::string TextModel::train(std::string_view sample, size_t max_bytes, bool with_chain, size_t block_bytes) {
+std::string TextModel::train(std::string_view sample, size_t max_bytes, std::string_view numbers,
+                             size_t block_bytes) {
   max_bytes = std::min(max_bytes, kMostModelBytes / 2);
   // More text would hardly improve a model of that size.
   const size_t sample_bytes = std::min({sample.size(), kMostSampleBytes, max_bytes * 128});
   if (sample_bytes < kLeastSampleBytes) return {};
   const Sample divided = divide(sample, sample_bytes);
-  constexpr size_t kChainBytes = 5 << 10;
-  const std::string chain = with_chain && max_bytes >= 6 * kChainBytes ? train_chain_if_useful(divided) : "";
   // Packing takes about a third off.
-  for (size_t plain_bytes = (max_bytes - (chain.empty() ? 0 : kChainBytes)) * 3 / 2;
-       plain_bytes >= kLeastModelBytes;) {
+  for (size_t plain_bytes = max_bytes * 3 / 2; plain_bytes >= kLeastModelBytes;) {
     std::string stored =
-        store_if_useful(chain, text::train_model(divided.learnt, plain_bytes, block_bytes), divided.unseen);
+        store_if_useful(text::train_model(divided.learnt, numbers, plain_bytes, block_bytes), divided.unseen);
     if (stored.size() <= max_bytes) return stored;
     plain_bytes = plain_bytes * max_bytes / stored.size() * 9 / 10;
   }
   return {};
 }
 
-TextModel::TextModel(std::string_view stored) : stored_(stored) {
+TextModel::TextModel(std::string_view stored) {
   ByteReader header(stored);
   const uint64_t version = header.varint();
-  if (version < text::kOldestModelVersion || version > text::kModelVersion)
+  if (version != kVersion)
     fail(Fault::kCorrupt, "a text model has version {}, not {}: run one release on all nodes", version,
-         text::kModelVersion);
+         kVersion);
   const uint64_t usual_thousandths = header.varint();
   std::string plain;
   unpack(header.rest(), kMostModelBytes, plain);
   ByteReader reader(plain);
-  tables_ = std::make_unique<Tables>(usual_thousandths, reader, version);
+  tables_ = std::make_unique<Tables>(usual_thousandths, text::Model(reader));
 }
 
 TextModel::~TextModel() = default;
 
-uint64_t TextModel::id() const { return checksum(stored_); }
-
 uint64_t TextModel::usual_thousandths() const { return tables_->usual_thousandths; }
-
-Fallback TextModel::fallback() const {
-  if (tables_->chain) return Fallback::kChain;
-  const text::Model& model = tables_->model;
-  return model.lexicon.has_copies && model.phrases.empty() ? Fallback::kZstd : Fallback::kNone;
-}
 
 }  // namespace prefixsort

@@ -4,23 +4,29 @@
 // sample is left out when it is judged, so a split that only fits noise shows no gain.
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "base/cpu.h"
 #include "text/automaton.h"
-#include "text/prefix_code.h"
-#include "text/symbol_list.h"
 
 namespace prefixsort::text {
 namespace {
 
-constexpr size_t kStates = Automaton::kMostStates + 1;  // the last is never used
-constexpr float kPriorWeight = 24;                      // of all text's frequencies, in a state's
+constexpr size_t kStates = Automata::kMostStates + 1;  // the last is never used
+constexpr float kPriorWeight = 24;                     // of all text's frequencies, in a state's
 // What each must save on the sample, beside the price of its bytes. Twice or half as much changes little.
 constexpr float kStateBits = 60;
 constexpr float kNamedStateBits = 10;
 constexpr uint32_t kLeastUses = 16;  // of a transition that is judged
+
+constexpr size_t kLaneLetters = 48;  // the coder's lanes start anywhere, and in the first state
+
+unsigned level_of_count(uint32_t count) {
+  return std::lround(std::log2(static_cast<float>(count)) * kLevelsPerBit);
+}
 
 // The letters that come after some transitions.
 struct Followers {
@@ -41,23 +47,14 @@ using ByState = std::array<float, kStates>;
 
 class Trainer {
  public:
-  Trainer(std::span<const uint32_t> symbols, float price_bits)
-      : price_bits_(price_bits), least_count_(2 + static_cast<uint32_t>(price_bits / 4)) {
-    const SymbolList list(symbols, least_count_ + 1, Automaton::kMostLetters - 1);
-    std::vector<uint16_t> places(list.rare_place());
-    std::iota(places.begin(), places.end(), 0);
-    std::ranges::sort(places, std::greater(),
-                      [&](size_t place) { return std::pair(list.counts()[place], ~place); });
-    places.insert(places.begin(), list.rare_place());
-    std::vector<uint16_t> letter_of(places.size());
-    for (const uint16_t place : places) {
-      letter_of[place] = symbols_.size();
-      symbols_.push_back(symbols_.empty() ? 0 : list.symbol(place));
-      priors_.push_back(kPriorWeight * static_cast<float>(list.counts()[place] + 1) /
-                        static_cast<float>(symbols.size() + 1));
-    }
-    text_.reserve(symbols.size());
-    for (const uint32_t symbol : symbols) text_.push_back(letter_of[list.place_of(symbol)]);
+  Trainer(std::span<const uint16_t> text, const AutomatonLimits& limits)
+      : price_bits_(limits.price_bits),
+        least_count_(2 + static_cast<uint32_t>(price_bits_ / 4)),
+        most_states_(limits.most_states),
+        priors_(limits.letters, 1),
+        text_(text) {
+    for (const uint16_t letter : text) ++priors_[letter];
+    for (float& prior : priors_) prior *= kPriorWeight / static_cast<float>(text.size() + 1);
     homes_.resize(letters());
     nexts_.resize(letters() * kStates);
     tally_.resize(letters());
@@ -68,7 +65,7 @@ class Trainer {
   std::vector<float> bits();
 
  private:
-  size_t letters() const { return symbols_.size(); }
+  size_t letters() const { return priors_.size(); }
   void follow_sample();
   void reweigh();
   const Followers& followers_of(size_t letter, auto wanted_states);
@@ -78,9 +75,9 @@ class Trainer {
 
   float price_bits_;
   uint32_t least_count_;
-  std::vector<uint32_t> symbols_;  // by letter
-  std::vector<float> priors_;
-  std::vector<uint16_t> text_;
+  size_t most_states_;
+  std::vector<float> priors_;  // by letter
+  std::span<const uint16_t> text_;
   size_t states_ = 1;
   std::vector<uint8_t> homes_;
   std::vector<uint8_t> nexts_;  // by transition, which is letter x kStates + state
@@ -108,6 +105,7 @@ void Trainer::follow_sample() {
   uses_.assign(nexts_.size(), 0);
   std::array<size_t, kLanes> states{};
   for (size_t done = 0; done < each; ++done) {
+    if (done % kLaneLetters == 0) states = {};
 #pragma unroll
     for (size_t lane = 0; lane < kLanes; ++lane) {
       const size_t transition = (text_[(lane * each) + done] * kStates) + states[lane];
@@ -187,7 +185,7 @@ uint8_t Trainer::best_state(const Followers& followers, uint8_t state, uint8_t h
   bits[state] -= total / 50;
   bits[home] -= kNamedStateBits + price_bits_;
   size_t best = std::min_element(bits.begin(), bits.begin() + states_) - bits.begin();
-  if (own_bits < bits[best] && states_ < Automaton::kMostStates) {
+  if (own_bits < bits[best] && states_ < most_states_) {
     best = states_++;
     for (size_t row = 0; row < nexts_.size(); row += kStates) nexts_[row + best] = nexts_[row + state];
   }
@@ -211,7 +209,7 @@ void Trainer::improve(bool homes_only) {
       std::ranges::replace(nexts, std::exchange(home, new_home), new_home);
     }
     for (size_t state = 0; state < states_ && !homes_only; ++state) {
-      const bool is_common = letter > 0 && uses[state] >= kLeastUses + least_count_;
+      const bool is_common = uses[state] >= kLeastUses + least_count_;
       if (is_common) nexts[state] = best_state(followers_of(letter, std::array{state}), nexts[state], home);
       if (!is_common && uses[state] > 0) nexts[state] = home;
     }
@@ -221,7 +219,7 @@ void Trainer::improve(bool homes_only) {
 // A rarer letter would take far more than its share of the slots.
 bool Trainer::is_kept(size_t letter, size_t state) const {
   const uint32_t uses = uses_[(letter * kStates) + state];
-  return letter > 0 && uses >= least_count_ && uint64_t{3} * uses * Automaton::kSlots >= totals_[state];
+  return uses >= least_count_ && uint64_t{3} * uses * Automata::kSlots >= totals_[state];
 }
 
 void Trainer::store(std::string& out) {
@@ -248,13 +246,13 @@ void Trainer::store(std::string& out) {
     uint32_t escaped = 0;
     for (size_t letter = 0, last = 0; letter < letters(); ++letter) {
       const size_t transition = (letter * kStates) + state;
-      if (!is_kept(letter, state) || count + 1 == Automaton::kSlots / 2) {
+      if (!is_kept(letter, state) || count + 1 == Automata::kSlots / 2) {
         escapes[letter] += uses_[transition];
         escaped += uses_[transition];
         continue;
       }
       ++count;
-      append_varint(steps, letter - std::exchange(last, letter) - 1);
+      append_varint(steps, letter - std::exchange(last, letter + 1));
       append_varint(levels, level_of_count(uses_[transition]));
       append_varint(nexts, nexts_[transition] == homes_[letter] ? 0 : 1 + numbers[nexts_[transition]]);
     }
@@ -262,9 +260,9 @@ void Trainer::store(std::string& out) {
     append_varint(states, count);
     states.append(steps).append(levels).append(nexts);
   }
-  append_varint(out, letters());
-  for (const uint32_t symbol : std::span(symbols_).subspan(1)) append_varint(out, symbol);
-  out += code_lengths(escapes, Automaton::kMostEscapeBits);
+  // Whole bits are fine enough, and pack better.
+  for (const uint32_t count : escapes)
+    out += static_cast<char>((level_of_count(count) + 1) / kLevelsPerBit * kLevelsPerBit);
   for (const uint8_t home : homes_) out += static_cast<char>(numbers[home]);
   append_varint(out, used.size());
   out += states;
@@ -275,17 +273,17 @@ std::vector<float> Trainer::bits() {
   std::vector<float> bits(text_.size());
   for (size_t at = 0; at < path_.size(); ++at) {
     const size_t state = path_[at] % kStates;
-    bits[at] = log_totals_[state] - log_counts_[text_[at]][state] + (text_[at] == 0 ? kSymbolBits : 0);
+    bits[at] = log_totals_[state] - log_counts_[text_[at]][state];
   }
   return bits;
 }
 
 }  // namespace
 
-void train_automaton(std::span<const uint32_t> symbols, float price_bits, int rounds, std::string& out,
+void train_automaton(std::span<const uint16_t> sample, const AutomatonLimits& limits, std::string& out,
                      std::vector<float>* bits) {
-  Trainer trainer(symbols, price_bits);
-  for (int round = 0; round < rounds; ++round) trainer.improve(round == 0);
+  Trainer trainer(sample, limits);
+  for (int round = 0; round < limits.rounds; ++round) trainer.improve(round == 0);
   trainer.store(out);
   if (bits != nullptr) *bits = trainer.bits();
 }

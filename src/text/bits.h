@@ -70,6 +70,8 @@ class BitReader {
     return value;
   }
 
+  const char* next_byte() const { return bytes_ + (taken_bits_ / 8); }
+  unsigned bits_taken_of_next_byte() const { return taken_bits_ % 8; }
   size_t taken_bytes() const { return (taken_bits_ + 7) / 8; }
 
  private:

@@ -3,104 +3,130 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/cpu.h"
+#include "text/window.h"
 
 namespace prefixsort::text {
 namespace {
 
-constexpr unsigned kCopyBits = 9;  // about what a copy from the same line costs
-constexpr unsigned kCostlyBits = 16;
-constexpr unsigned kLeastFirstBits = 2;  // a field that its context foretells starts no copy
+constexpr unsigned kCopyBits = 7;  // about what a copy costs, without its distance
+constexpr unsigned kCostlyBits = 14;
+constexpr unsigned kLeastFirstBits = 3;  // a field that its context foretells starts no copy
 constexpr unsigned kUnknownByteBits = 4;
-
-// About what coding it takes, if it is not copied.
-unsigned cost_bits(Field field, const Lexicon& lexicon) {
-  const uint32_t body_class = field.body.body_class;
-  const unsigned unknown_bytes = field.body.number & (body_class < kFirstWordClass ? ~0U : 0);
-  return lexicon.classes[body_class].cost_bits + unknown_bytes * kUnknownByteBits;
-}
-
-bool same_body(Field one, Field other) {
-  return (one.identity ^ other.identity) < kMostSeparators && one.body == other.body;
-}
-
-struct Lines {
-  uint16_t* of_field;
-  uint16_t* starts;  // and one for the end
-};
-
-// Lists the fields that seem to have been seen before, as field << 16 | source. A costly body is looked up
-// alone, and a cheap one together with the next. This loop has no branch, and leaves few fields for the
-// slow look that follows. `latest` holds a check << 16 | field, by hash.
-[[gnu::always_inline]] inline size_t find_repeats(std::span<const Field> fields, const Lexicon& lexicon,
-                                                  Lines lines, std::span<uint32_t> latest,
-                                                  uint32_t* repeats) {
-  const unsigned shift = 64 - std::countr_zero(latest.size());
-  size_t line = 0;
-  size_t count = 0;
-  lines.starts[0] = 0;
-  for (size_t i = 0; i < fields.size(); ++i) {
-    const Field field = fields[i];
-    lines.of_field[i] = line;
-    lines.starts[line + 1] = i + 1;
-    line += lexicon.separators.ends_line(field.separator()) ? 1 : 0;
-    const unsigned bits = cost_bits(field, lexicon);
-    const uint32_t next = fields[std::min(i + 1, fields.size() - 1)].identity;
-    const uint64_t pair = uint64_t{next >> kSeparatorBits} << 32 | field.identity;
-    const uint64_t key =
-        __builtin_unpredictable(bits >= kCostlyBits) ? field.identity >> kSeparatorBits : pair;
-    const uint64_t hash = key * 0x9e3779b97f4a7c15;
-    const uint32_t check = (hash >> 32 | 1) << 16;
-    const uint32_t found = std::exchange(latest[hash >> shift], check | i) ^ check;
-    repeats[count] = i << 16 | found;
-    count += static_cast<size_t>(found <= UINT16_MAX) & static_cast<size_t>(bits >= kLeastFirstBits);
-  }
-  return count;
-}
 
 }  // namespace
 
-const std::vector<Copy>& CopyFinder::find(const TextSegment& segment, const Lexicon& lexicon) {
-  copies_.clear();
-  saved_bits_ = 0;
-  if (!lexicon.has_copies) return copies_;
-  const std::span<const Field> fields = segment.fields();
-  const size_t hashes = std::clamp<size_t>(std::bit_ceil(fields.size()), 16, 1 << 14);
-  const std::span latest(latest_.make(hashes), hashes);
-  std::ranges::fill(latest, 0);
-  const Lines lines{line_of_.make(fields.size()), line_starts_.make(fields.size() + 1)};
-  const size_t repeats =
-      run_fastest<find_repeats>(fields, lexicon, lines, latest, repeats_.make(fields.size()));
-  size_t copied_until = 0;
-  for (const uint32_t repeat : std::span(repeats_.get(), repeats)) {
-    const size_t first = repeat >> 16;
-    const size_t source = repeat & UINT16_MAX;
-    if (first < copied_until || fields[first].body != fields[source].body) continue;
-    const size_t line = lines.of_field[first];
-    const size_t source_line = lines.of_field[source];
-    const size_t source_end = std::min<size_t>(lines.starts[source_line + 1], first);
-    const size_t most = std::min(lines.starts[line + 1] - first, source_end - source);
-    size_t count = 1;
-    unsigned bits = cost_bits(fields[first], lexicon);
-    for (; count < most && fields[first + count - 1].separator() == fields[source + count - 1].separator() &&
-           same_body(fields[first + count], fields[source + count]);
-         ++count)
-      bits += cost_bits(fields[first + count], lexicon);
-    const unsigned copy_bits = kCopyBits + std::bit_width(line - source_line) * 5 / 4;
-    if (bits <= copy_bits) continue;
-    // Identities are only hashes, so the bytes have the last word.
-    const auto text_from = [&](size_t field) {
-      const size_t last = field + count - 1;
-      return std::string_view(segment.text_of(field),
-                              segment.text_of(last) + segment.body_size(last, lexicon.separators));
-    };
-    if (text_from(first) != text_from(source)) continue;
-    copies_.emplace_back(first, count, line - source_line, source - lines.starts[source_line],
-                         source_end - lines.starts[source_line], first - lines.starts[line]);
-    saved_bits_ += bits - copy_bits;
-    copied_until = first + count;
+// Lists the fields that seem to have been seen before, as field << 16 | source. A costly body is looked up
+// alone, and a cheap one together with the next. These loops have no branch, and leave few fields for the
+// slow look that follows.
+[[gnu::always_inline]] inline size_t CopyFinder::list_repeats(Vectors /*cpu*/, CopyFinder& self,
+                                                              const Fields& fields) {
+  const uint32_t count = fields.count;
+  const uint32_t slots = std::clamp(2 * std::bit_ceil(count), kWidth, 1U << 13);
+  uint32_t* const latest = self.latest_.make(slots);
+  uint32_t* const bits_before = self.bits_before_.make(count + kSpareElements);
+  uint16_t* const stand_ins = self.stand_ins_.make(count + kSpareElements);
+  uint32_t* const keys = fields.hashes;
+  std::fill_n(latest, slots, 0);
+  bits_before[0] = 0;
+  store(0, keys + count);
+  Vector sums = 0;
+  for (uint32_t at = 0; at < count; at += kWidth) {
+    const Vector body = load(fields.bodies + at);
+    const Vector bytes = load(fields.ends + at) - load(fields.starts + at);
+    const Vector bits = (body >> kClassShift) % kMostClasses >= kFirstWordClass
+                            ? body >> kCostShift
+                            : (bytes + 1) * kUnknownByteBits;
+    sums = running_sums(bits) + sums[kWidth - 1];
+    store(sums, bits_before + at + 1);
+    store(kCounting + at, stand_ins + at);
+    const Vector key = load(keys + at) + (bits >= kCostlyBits ? Vector(0) : load(keys + at + 1) >> 7);
+    const Vector hash = (key ^ key >> 15) * 0x9e3779b1;
+    // The check:16 | whether it may start no copy:1 | its slot
+    store((hash << 13 | 1U << 16) >> 16 << 16 | (bits < kLeastFirstBits ? Vector(1U << 15) : Vector(0)) |
+              (hash >> 19 & (slots - 1)),
+          keys + at);
   }
-  return copies_;
+  uint32_t* const repeats = self.repeats_.make(count + kSpareElements);
+  size_t repeat_count = 0;
+  for (uint32_t at = 0; at < count; ++at) {
+    const uint32_t key = keys[at];
+    const uint32_t check = key >> 16 << 16;
+    const uint32_t found = std::exchange(latest[key % (1U << 15)], check | at) ^ check;
+    repeats[repeat_count] = at << 16 | found;
+    repeat_count += (found | (key << 1 & 1U << 16)) <= UINT16_MAX ? 1 : 0;
+  }
+  return repeat_count;
+}
+
+[[gnu::always_inline]] inline size_t CopyFinder::choose(CopyFinder& self, const Fields& shared_fields,
+                                                        size_t repeats) {
+  const Fields fields = shared_fields;
+  uint8_t* const is_kept = self.is_kept_.make(fields.count + kSpareElements) + 1;
+  std::memset(is_kept - 1, 1, fields.count + kSpareElements);
+  const uint32_t* const bits_before = self.bits_before_.get();
+  uint16_t* const stand_ins = self.stand_ins_.get();
+  Copy* const copies = self.copies_.make(repeats);
+  size_t copy_count = 0;
+  size_t saved_bits = 0;
+  for (uint32_t copied_until = 0; const uint32_t repeat : std::span(self.repeats_.get(), repeats)) {
+    const uint32_t first = repeat >> 16;
+    const uint32_t source = stand_ins[repeat & UINT16_MAX];
+    if (first < copied_until) {
+      stand_ins[first] = source;
+      continue;
+    }
+    const uint32_t start = fields.starts[first];
+    const uint32_t distance = start - fields.starts[source];
+    using Bytes = Window<uint64_t>;
+    const uint32_t same_bytes =
+        std::countr_one(Bytes(fields.text + start).equal(Bytes(fields.text + start - distance)));
+    const Vector ends = load(fields.ends + first);
+    const uint32_t kept = Window<uint16_t>(is_kept + source).equal(1);
+    const uint32_t both_end =
+        mask_of((ends == load(fields.ends + source) + distance) & (ends <= start + same_bytes));
+    const uint32_t count = std::bit_width(
+        low_bits(kept & both_end, std::min({first - source, fields.count - first, kMostCopiedFields})));
+    const uint32_t bits = (bits_before[first + count] - bits_before[first]) * (is_kept - 1)[source];
+    const uint32_t copy_bits = kCopyBits + (std::bit_width(first - source) * 5 / 4);
+    if (bits <= copy_bits) continue;
+    copied_until = first + count;
+    copies[copy_count++] = Copy(first, source, std::popcount(low_bits(kept, count)));
+    saved_bits += bits - copy_bits;
+    store(kCounting + 1 >= count ? Vector(1) : Vector(0), is_kept + first);
+    fields.bodies[copied_until - 1] = kCopyClass << kClassShift;
+  }
+  self.saved_bits_ = saved_bits;
+  return copy_count;
+}
+
+[[gnu::always_inline]] inline void CopyFinder::drop_copied(Vectors cpu, CopyFinder& self,
+                                                           Fields& shared_fields, std::span<Copy> copies) {
+  const Fields fields = shared_fields;
+  const uint8_t* const is_kept = self.is_kept_.get() + 1;
+  uint32_t* const ranks = self.repeats_.get();  // for 16 fields: how many are kept before them << 16 | which
+  uint32_t kept = 0;
+  for (uint32_t at = 0; at <= fields.count; at += kWidth) {
+    const uint16_t mask = Window<uint16_t>(is_kept + at).equal(1);
+    ranks[at / kWidth] = kept << 16 | mask;
+#pragma unroll
+    for (uint32_t* list : {fields.starts + 1, fields.ends, fields.bodies})
+      cpu.compress(mask, load(list + at), list + kept);
+    kept += std::popcount(mask);
+  }
+  const auto rank_of = [&](uint32_t field) {
+    return (ranks[field / kWidth] >> 16) + std::popcount(low_bits(ranks[field / kWidth], field % kWidth));
+  };
+  for (Copy& copy : copies) copy = Copy(rank_of(copy.field), rank_of(copy.source), copy.count);
+  shared_fields.count = rank_of(fields.count);
+  std::fill_n(fields.starts + shared_fields.count, 2 * kWidth, +fields.starts[shared_fields.count]);
+  std::fill_n(fields.ends + shared_fields.count, 2 * kWidth, +fields.starts[shared_fields.count]);
+}
+
+std::span<const Copy> CopyFinder::join(Fields& fields) {
+  const size_t count = run_fastest<choose>(*this, fields, run_on_vectors<list_repeats>(*this, fields));
+  const std::span copies(copies_.get(), count);
+  run_on_vectors<drop_copied>(*this, fields, copies);
+  return copies;
 }
 
 }  // namespace prefixsort::text

@@ -1,35 +1,40 @@
 #pragma once
 
-#include <vector>
-
 #include "text/fields.h"
 
 namespace prefixsort::text {
 
-// Fields that repeat earlier ones of a single line. The last may have another separator.
+constexpr uint32_t kMostCopiedFields = 16;
+
+// A body that repeats earlier fields, up to the end of the last one's body. They may be copies themselves.
+// It has kMostRunBytes at most.
 struct Copy {
-  uint16_t first;  // the number of the first field that it stands for
+  uint16_t field;
+  uint16_t source;
   uint16_t count;
-  uint16_t lines_back;
-  uint16_t column;      // of the first source field in its line
-  uint16_t line_size;   // the fields of that line, as far as they come before `first`
-  uint16_t own_column;  // of `first` in its line
 };
 
 // Finds the repeats that are cheaper to copy than to code again.
 class CopyFinder {
  public:
-  const std::vector<Copy>& find(const TextSegment& segment, const Lexicon& lexicon);
+  // Makes one field of each.
+  std::span<const Copy> join(Fields& fields);
   // About what the last copies save.
   size_t saved_bits() const { return saved_bits_; }
 
  private:
-  std::vector<Copy> copies_;
+  static size_t list_repeats(Vectors cpu, CopyFinder& self, const Fields& fields);
+  static size_t choose(CopyFinder& self, const Fields& fields, size_t repeats);
+  static void drop_copied(Vectors cpu, CopyFinder& self, Fields& fields, std::span<Copy> copies);
+
   size_t saved_bits_ = 0;
-  Room<uint16_t> line_of_;
-  Room<uint16_t> line_starts_;
-  Room<uint32_t> latest_;
+  Room<Copy> copies_;
+  Room<uint32_t> latest_;  // by hash: a check << 16 | a field
   Room<uint32_t> repeats_;
+  // By field.
+  Room<uint32_t> bits_before_;
+  Room<uint16_t> stand_ins_;  // itself, or if it lies within a copy, a field like it that does not
+  Room<uint8_t> is_kept_;     // unless it lies in a copy, and is not its last
 };
 
 }  // namespace prefixsort::text

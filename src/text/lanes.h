@@ -1,77 +1,44 @@
-// A long sequence of symbols is cut into lanes, each with a rANS state and a history of its own. They
-// take turns, so that one lane's cache misses and divisions pass while the others work. States have 32
-// bits, as division by 64 is slow on many processors, and all lanes share one stream of 16-bit words:
-//
-//   each lane's state, 4 bytes   words, in reading order
+// Codes several streams of letters at once, each by its own automaton. They are cut into 32 *lanes*, which
+// take their steps together, since one lane would wait for memory at each.
 
 #pragma once
 
 #include <array>
-#include <cstdint>
-#include <cstring>
 
-#include "base/cpu.h"
+#include "text/automaton.h"
+#include "text/bits.h"
+#include "text/room.h"
 
 namespace prefixsort::text {
 
-constexpr size_t kMostLanes = 4;
-constexpr unsigned kScaleBits = 12;
-constexpr uint32_t kScale = 1U << kScaleBits;
-constexpr uint32_t kLeastState = 1U << 16;
+enum Stream : uint8_t { kFieldStream, kSpellingStream, kCopyStream, kNumberStream, kStreams };
+constexpr size_t kLanes = 32;
+constexpr size_t kMostSeedBytes = kLanes * 2 * Automata::kSlotBits / 8;
 
-// A symbol's chance: it owns `width` of kScale slots, from `start`.
-struct SlotSpan {
-  uint16_t start;
-  uint16_t width;
+// Each stream is followed by 64 letters that may be read or written.
+struct Letters {
+  std::array<uint32_t, kStreams> counts{};
+  uint32_t* fields = nullptr;
+  std::array<uint8_t*, kStreams> bytes{};  // of the other streams
 };
 
-// Writes one lane. Takes symbols last first, and writes downwards from `at`, 2 bytes for each at most.
-struct LaneWriter {
-  [[gnu::always_inline]] void put(SlotSpan slots) {
-    const bool full = state >> (32 - kScaleBits) >= slots.width;
-    std::memcpy(at - 2, &state, 2);
-    char* next = computed(at - 2);
-    at = __builtin_unpredictable(full) ? next : at;
-    state = __builtin_unpredictable(full) ? state >> 16 : state;
-    state = (state / slots.width << kScaleBits) + state % slots.width + slots.start;
-  }
+class LaneCoder {
+ public:
+  // A lane ends with bits that it has no use for, so those carry the start of the caller's *seeds*.
+  struct Packed {
+    std::string_view bytes;  // which tell their own end
+    size_t seeds;            // how many bytes of those it holds
+  };
 
-  // Returns the start of the stream.
-  const char* finish() { return static_cast<char*>(std::memcpy(at - sizeof state, &state, sizeof state)); }
+  Packed put(const Automata& automata, const Letters& letters, std::string_view seeds);
+  // Fills the letters and kMostSeedBytes + 8 of `seeds` from the front of `packed`, after which 160 bytes may
+  // be read. Throws kCorrupt, or gives wrong letters for damage.
+  Packed take(const Automata& automata, std::string_view packed, const Letters& letters, char* seeds);
 
-  char* at;
-  uint32_t state = kLeastState;
-};
-
-// Knows no end: the caller sees to it that there are 2 bytes to read for each `take`.
-struct LaneReader {
-  LaneReader(const char* stream, size_t lanes) : at(stream + 4 * lanes) {
-    std::memcpy(states.data(), stream, 4 * lanes);
-  }
-
-  uint32_t slot(size_t lane) const { return states[lane] % kScale; }
-
-  [[gnu::always_inline]] void take(size_t lane, SlotSpan slots) {
-    const uint32_t state = (states[lane] >> kScaleBits) * slots.width + slot(lane) - slots.start;
-    uint16_t word = 0;
-    std::memcpy(&word, at, 2);
-    const uint32_t refilled = computed(state << 16 | word);
-    const char* next = computed(at + 2);
-    const bool low = state < kLeastState;
-    states[lane] = __builtin_unpredictable(low) ? refilled : state;
-    at = __builtin_unpredictable(low) ? next : at;
-  }
-
-  // True once exactly what was written has been read.
-  [[gnu::always_inline]] bool done(const char* end) const {
-    uint32_t differences = 0;
-#pragma unroll
-    for (size_t lane = 0; lane < kMostLanes; ++lane) differences |= states[lane] ^ kLeastState;
-    return at == end && differences == 0;
-  }
-
-  const char* at;
-  std::array<uint32_t, kMostLanes> states = {kLeastState, kLeastState, kLeastState, kLeastState};
+ private:
+  Room<uint16_t> by_lane_;
+  Room<uint32_t> by_step_;
+  Room<char> packed_;
 };
 
 }  // namespace prefixsort::text

@@ -1,18 +1,16 @@
 #include "text/lexicon_training.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "text/boundaries.h"
-#include "text/prefix_code.h"
 
 namespace prefixsort::text {
 namespace {
 
 constexpr unsigned kGroups = 2 * 12;
 constexpr size_t kMostSingleWords = 200;
-constexpr uint32_t kVeryCommonCount = 500;
+constexpr uint32_t kVeryCommonCount = 800;
 constexpr uint32_t kBurstFields = 100;
 
 struct Tally {
@@ -46,7 +44,7 @@ struct Tally {
   }
 };
 
-// Counts the words and separators of a sample.
+// Counts the words of a sample.
 class Census {
  public:
   explicit Census(size_t sample_bytes)
@@ -55,28 +53,24 @@ class Census {
     tallies.reserve(most_tallies_);
   }
 
-  void add(const Boundaries::View cut) {
+  void add(const Cut cut) {
     uint16_t before = 0;
     bool starts_line = true;
     for (size_t i = 0; i < cut.count; ++i) {
-      const char* text = cut.text + cut.starts[i];
-      const unsigned size = cut.body_size(i);
-      const Separator separator =
-          separator_at(text + size, std::min(cut.size(i) - size, kMostSeparatorBytes + 1));
-      const Word word = Word::at(text, std::min(size, kMostWordBytes + 1));
+      const unsigned size = cut.ends[i] - cut.starts[i];
+      const Word word = Word::at(cut.text + cut.starts[i], size);
       if (size <= kMostWordBytes) tally_of(word).add(++position_, before, starts_line);
-      if (size < Boundaries::kLongBodyBytes) count_separator(separator);
-      before = (word.hash() + separator) * 0x9e3779b97f4a7c15 >> 48;
-      starts_line = text[cut.size(i) - 1] == '\n';
+      const char last_byte = cut.text[cut.starts[i + 1] - 1];
+      before = (word.hash() + last_byte) * 0x9e3779b1 >> 16;
+      starts_line = last_byte == '\n';
     }
   }
 
   std::vector<Tally> tallies = std::vector<Tally>(1);  // the first takes whatever finds no room
-  std::vector<std::pair<Separator, int32_t>> separators = decltype(separators)(1 << 12);
 
  private:
   Tally& tally_of(const Word& word) {
-    size_t at = word.hash() & (numbers_.size() - 1);
+    size_t at = word.hash() * 0x9e3779b97f4a7c15 >> 32 & (numbers_.size() - 1);
     while (numbers_[at] != 0 && tallies[numbers_[at]].word != word) at = (at + 1) & (numbers_.size() - 1);
     if (numbers_[at] == 0 && tallies.size() < most_tallies_) {
       numbers_[at] = tallies.size();
@@ -85,31 +79,10 @@ class Census {
     return tallies[numbers_[at]];
   }
 
-  // Of those that share a place, the commonest keeps it.
-  void count_separator(Separator separator) {
-    auto& [held, count] = separators[separator * 0xd1342543de82ef95 >> 52];
-    if (count == 0) held = separator;
-    count += held == separator ? 1 : -1;
-  }
-
   size_t most_tallies_;
   std::vector<uint32_t> numbers_;
   uint32_t position_ = 0;
 };
-
-Separators choose_separators(const Census& census, uint32_t least_count) {
-  std::map<Separator, uint64_t> weights;
-  for (const auto& [separator, count] : census.separators) {
-    if (count == 0 || size_of(separator) == 0 || size_of(separator) > kMostSeparatorBytes) continue;
-    weights[separator] += size_of(separator) == 1 ? count * 2 : count;
-  }
-  std::vector<std::pair<Separator, uint64_t>> ranked(weights.begin(), weights.end());
-  std::ranges::sort(ranked, std::greater(), [](const auto& entry) { return entry.second; });
-  Separators separators;
-  for (const auto& [separator, weight] : ranked)
-    if (weight >= least_count) separators.add(separator);
-  return separators;
-}
 
 // Keeps what was seen in two places, but no number that chance alone would have repeated as often.
 void drop_rare_words(std::vector<Tally>& tallies) {
@@ -139,51 +112,41 @@ void keep_commonest(std::vector<Tally>& tallies, size_t most_bytes) {
   tallies = std::move(kept);
 }
 
-struct WordClass {
-  std::vector<Word> words;
-  unsigned tag = 0;
-  uint8_t prefix_bits = 0;
-};
+using WordClass = std::vector<Word>;
 
 // Cuts words, commonest first, into classes of 2^n that are about equally common.
-void add_group(std::span<const Tally> members, unsigned tag, double spread, std::vector<WordClass>& classes) {
-  std::vector<uint32_t> weights;
-  while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses &&
-         weights.size() < 1U << kMostPrefixBits) {
-    const bool crowded = kFirstWordClass + classes.size() + kGroups * kMostIndexBits / 2 > kMostClasses;
+void add_group(std::span<const Tally> members, double spread, std::vector<WordClass>& classes) {
+  while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses) {
+    const bool crowded = kFirstWordClass + classes.size() + kGroups * 4 > kMostClasses;
     size_t size = 1;
     while (size * 2 <= std::min<size_t>(members.size(), 1U << kMostIndexBits) &&
            (crowded || members[size * 2 - 1].weight() * spread >= members[0].weight()))
       size *= 2;
-    std::vector<Word>& words = classes.emplace_back(std::vector<Word>(size), tag).words;
+    WordClass& words = classes.emplace_back(size);
     std::ranges::transform(members.first(size), words.begin(), &Tally::word);
     // For front coding.
     std::ranges::sort(words, {},
                       [](const Word& word) { return std::pair(__builtin_bswap64(word.low), word.high); });
-    weights.push_back(0);
-    for (const Tally& tally : members.first(size)) weights.back() += tally.weight();
     members = members.subspan(size);
   }
-  for (size_t at = classes.size() - weights.size(); const char bits : code_lengths(weights, kMostPrefixBits))
-    classes[at++].prefix_bits = bits;
 }
 
 std::vector<WordClass> make_classes(std::span<const Tally> tallies, uint32_t least_count) {
-  std::vector<WordClass> classes = {{{Word()}}};
+  std::vector<WordClass> classes = {{Word()}};
   // A word that is very common, or that its context foretells, gets a class to itself.
   std::array<std::vector<Tally>, kGroups> groups;
   for (const Tally& tally : tallies) {
     const bool foretold = tally.count >= 24 + 8 * least_count && tally.foreseen * 2 > tally.count;
     if (classes.size() < kMostSingleWords && (foretold || tally.count > kVeryCommonCount)) {
-      classes.push_back({{tally.word}});
+      classes.push_back({tally.word});
     } else {
       groups[tally.group()].push_back(tally);
     }
   }
   // A model that has had to drop words can afford few classes too.
-  const double spread = std::clamp(0.5 + 0.5 * least_count, 1.5, 4.0);
-  for (unsigned group = 0; group < kGroups; ++group) add_group(groups[group], 1 + group, spread, classes);
-  std::ranges::sort(classes, std::greater(), [](const WordClass& one) { return one.words.size(); });
+  const double spread = std::clamp(1.0 + least_count, 3.0, 8.0);
+  for (const std::vector<Tally>& group : groups) add_group(group, spread, classes);
+  std::ranges::sort(classes, std::greater(), [](const WordClass& one) { return one.size(); });
   return classes;
 }
 
@@ -191,18 +154,20 @@ std::vector<WordClass> make_classes(std::span<const Tally> tallies, uint32_t lea
 
 Lexicon train_lexicon(std::string_view sample, size_t most_word_bytes) {
   Census census(sample.size());
-  for (Boundaries boundaries; !sample.empty(); census.add(boundaries.view()))
-    sample.remove_prefix(boundaries.find(sample.substr(0, 32 << 10)));
+  Boundaries boundaries;
+  for (size_t at = 0; at < sample.size(); at += kMostSegmentBytes)
+    census.add(boundaries.find(sample.substr(at, kMostSegmentBytes)));
   std::vector<Tally>& tallies = census.tallies;
   std::erase_if(tallies, [](const Tally& tally) { return tally.word.size() == 0; });
   drop_rare_words(tallies);
   keep_commonest(tallies, most_word_bytes);
   const uint32_t least_count = tallies.empty() ? 2 : tallies.back().weight() / 2;
   Lexicon lexicon;
-  lexicon.separators = choose_separators(census, std::max(2U, least_count / 4));
-  for (const WordClass& one : make_classes(tallies, least_count))
-    lexicon.add_class(one.words, one.tag, one.prefix_bits);
-  lexicon.index_words(true);
+  for (const WordClass& one : make_classes(tallies, least_count)) {
+    lexicon.classes.push_back({.index_bits = static_cast<uint8_t>(std::countr_zero(one.size()))});
+    lexicon.words.insert(lexicon.words.end(), one.begin(), one.end());
+  }
+  lexicon.index_words();
   return lexicon;
 }
 

@@ -7,23 +7,21 @@
 namespace prefixsort::text {
 
 PerfectHash::PerfectHash(std::span<const uint32_t> keys)
-    : slot_bits_(std::clamp<unsigned>(std::bit_width(keys.size() + keys.size() / 4), 2, 16)),
-      moves_(slots() / 4) {
+    : shift_(32 - std::clamp<unsigned>(std::bit_width(keys.size() + keys.size() / 4), 3, 16)),
+      moves_((slots() / 4) + 1) {
   // About every other try succeeds. If none does, a few keys share slots, which costs only compression.
-  for (int tries = 0; !place_all(keys) && tries < 30; ++tries) multiplier_ *= 0xd1342543de82ef95;
+  for (int tries = 0; !place_all(keys) && tries < 30; ++tries) multiplier_ *= 0xde82ef95;
 }
 
 // Moves the fullest buckets first, while there is most room.
 bool PerfectHash::place_all(std::span<const uint32_t> keys) {
   std::ranges::fill(moves_, 0);
-  const auto bucket_of = [&](uint32_t key) { return key * multiplier_ >> 32 & (moves_.size() - 1); };
   std::vector<uint32_t> firsts(moves_.size() + 1);
   for (const uint32_t key : keys) ++firsts[bucket_of(key)];
   const uint32_t most = std::ranges::max(firsts);
   std::inclusive_scan(firsts.begin(), firsts.end(), firsts.begin());
   std::vector<uint32_t> grouped(keys.size());
   for (const uint32_t key : keys) grouped[--firsts[bucket_of(key)]] = key;
-  const auto home_of = [&](uint32_t key) { return key * multiplier_ >> (64 - slot_bits_); };
   const auto members_of = [&](size_t bucket) {
     return std::span(grouped).subspan(firsts[bucket], firsts[bucket + 1] - firsts[bucket]);
   };

@@ -4,37 +4,37 @@
 #include <span>
 #include <vector>
 
+#include "text/vectors.h"
+
 namespace prefixsort::text {
 
 // Gives each of up to 50,000 keys a slot of its own, in one load and without a branch ("hash and
 // displace": Pagh, 1999). Any other key gets some slot too, so the caller checks what it finds there.
 class PerfectHash {
  public:
-  // A copy that can live in registers.
-  struct View {
-    size_t slot(uint32_t key) const {
-      const uint64_t hash = key * multiplier;
-      return hash >> shift ^ moves[hash >> 32 & bucket_mask];
-    }
-
-    uint64_t multiplier = 0;
-    uint64_t shift = 0;
-    uint64_t bucket_mask = 0;
-    const uint16_t* moves = nullptr;
-  };
-
   explicit PerfectHash(std::span<const uint32_t> keys = {});
 
-  size_t slots() const { return size_t{1} << slot_bits_; }
-  View view() const { return {multiplier_, 64 - slot_bits_, moves_.size() - 1, moves_.data()}; }
+  size_t slots() const { return size_t{1} << (32 - shift_); }
+  uint32_t slot(uint32_t key) const { return home_of(key) ^ moves_[bucket_of(key)]; }
+  [[gnu::always_inline]] Vector slot(Vectors cpu, Vector keys) const {
+    return home_of(keys) ^ (cpu.gather(moves_.data(), bucket_of(keys)) & UINT16_MAX);
+  }
   size_t memory_bytes() const { return std::span(moves_).size_bytes(); }
 
  private:
+  template <typename Key>
+  [[gnu::always_inline]] Key home_of(Key key) const {
+    return (key ^ key >> 15) * multiplier_ >> shift_;
+  }
+  template <typename Key>
+  [[gnu::always_inline]] Key bucket_of(Key key) const {
+    return key * multiplier_ >> (shift_ + 2);
+  }
   bool place_all(std::span<const uint32_t> keys);
 
-  unsigned slot_bits_;
-  uint64_t multiplier_ = 0x9e3779b97f4a7c15;
-  std::vector<uint16_t> moves_;  // by bucket
+  uint32_t shift_;
+  uint32_t multiplier_ = 0x7f4a7c15;
+  std::vector<uint16_t> moves_;  // by bucket, and one that may be read
 };
 
 }  // namespace prefixsort::text

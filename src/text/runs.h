@@ -117,11 +117,11 @@ template <unsigned kAlphabet>
 }
 
 // Reads up to 32 characters more.
-[[gnu::always_inline]] inline void put_run(uint32_t body_class, const char* text, BitWriter& bits) {
-  with_alphabet(alphabet_of(body_class), [&]<unsigned kAlphabet>() __attribute__((always_inline)) {
+[[gnu::always_inline]] inline void put_run(unsigned alphabet, int size, const char* text, BitWriter& bits) {
+  with_alphabet(alphabet, [&]<unsigned kAlphabet>() __attribute__((always_inline)) {
     static constexpr const Radix& kRadix = kRadixes[kAlphabet];
     constexpr int kStep = std::has_single_bit(kRadix.size) ? 32 : kRadix.group;
-    for (int left = run_size_of(body_class); left > 0; left -= kStep, text += kStep) {
+    for (int left = size; left > 0; left -= kStep, text += kStep) {
       if constexpr (std::has_single_bit(kRadix.size)) {
         PlainDigits<kAlphabet>::put(text, left, bits);
       } else {
@@ -133,11 +133,11 @@ template <unsigned kAlphabet>
 }
 
 // Writes up to 32 characters more.
-[[gnu::always_inline]] inline void take_run(uint32_t body_class, BitReader& bits, char* text) {
-  with_alphabet(alphabet_of(body_class), [&]<unsigned kAlphabet>() __attribute__((always_inline)) {
+[[gnu::always_inline]] inline void take_run(unsigned alphabet, int size, BitReader& bits, char* text) {
+  with_alphabet(alphabet, [&]<unsigned kAlphabet>() __attribute__((always_inline)) {
     static constexpr const Radix& kRadix = kRadixes[kAlphabet];
     constexpr int kStep = std::has_single_bit(kRadix.size) ? 32 : kRadix.group;
-    for (int left = run_size_of(body_class); left > 0; left -= kStep, text += kStep) {
+    for (int left = size; left > 0; left -= kStep, text += kStep) {
       if constexpr (std::has_single_bit(kRadix.size)) {
         PlainDigits<kAlphabet>::take(bits, left, text);
       } else {

@@ -1,102 +1,109 @@
 #include "text/symbols.h"
 
-#include "base/cpu.h"
 #include "text/runs.h"
 
 namespace prefixsort::text {
-namespace {
 
-// How far each of the rooms is filled.
-struct Ends {
-  uint32_t* symbols;
-  BitWriter indexes;
-  uint8_t* spelling;
-  BitWriter digits;
-};
-
-[[gnu::always_inline]] inline void put_symbols(std::span<const Field> fields, std::span<const Copy> copies,
-                                               const Class* classes, const Automaton& field_coder,
-                                               Ends& shared_ends, std::vector<Symbols::CopyNumber>& numbers) {
-  Ends ends = shared_ends;
-  const auto put_number = [&](Stream stream, Features features, uint32_t value)
-                              __attribute__((always_inline)) {
-                                const Number number(value);
-                                numbers.push_back({features, number.symbol, stream});
-                                ends.indexes.put(number.extra, number.extra_bits);
-                              };
-  const auto put_field = [&](const Field& field, bool flush) __attribute__((always_inline)) {
-    const Class& known = classes[field.body.body_class];
-    *ends.symbols++ = known.leader << kSeparatorBits | field.separator();
-    flush ? ends.indexes.put(known.code_of(field.body), known.bits)
-          : ends.indexes.hold(known.code_of(field.body), known.bits);
+// Puts the letters in the place of the hashes. Lists the runs and spelled bodies, and returns how many.
+[[gnu::always_inline]] inline size_t Symbols::list_letters(Vectors cpu, Symbols& self,
+                                                           const Fields& shared_fields,
+                                                           const Lexicon& lexicon) {
+  const Fields fields = shared_fields;
+  const Symbol* const lettered = lexicon.lettered.data();
+  uint8_t* const index_bits = self.index_bits_.make(fields.count + kSpareElements);
+  uint32_t* wordless = self.wordless_.make(fields.count + kSpareElements);
+  uint32_t* const separators = self.rare_fields_.make(fields.count + kSpareElements);
+  const auto kinds_at = [&](size_t at) __attribute__((always_inline)) {
+    return (load(fields.starts + at + 1) - load(fields.ends + at)) << kClassBits |
+           (load(fields.bodies + at) >> kClassShift) % kMostClasses;
   };
-  uint32_t last_lines_back = 0;
-  for (size_t next = 0;; copies = copies.subspan(1)) {
-    const size_t end = copies.empty() ? fields.size() : copies[0].first;
-    if ((end - next) % 2 != 0) put_field(fields[next++], true);
-    for (; next < end; next += 2) {
-      put_field(fields[next], false);
-      put_field(fields[next + 1], true);
-    }
-    if (copies.empty()) break;
-    const Copy copy = copies[0];
-    next += copy.count;
-    *ends.symbols++ = kCopyClass << kSeparatorBits | fields[next - 1].separator();
-    const CopyContext context(field_coder.mark_of(ends.symbols[-2]), ends.symbols[-1], last_lines_back,
-                              copy.own_column);
-    const uint32_t remaining = copy.line_size - copy.column;
-    put_number(kLinesBackStream, context.for_lines_back(), copy.lines_back);
-    put_number(kColumnStream, context.within_line(copy.lines_back, copy.line_size), copy.column);
-    put_number(kCountStream, context.within_line(copy.lines_back, remaining),
-               copy.count == remaining ? 0 : copy.count);
-    last_lines_back = copy.lines_back;
+  store(kCopyClass << kClassShift, fields.bodies + fields.count);
+  for (size_t at = 0; at < fields.count; at += kWidth) {
+    const Vector start = load(fields.starts + at);
+    const Vector end = load(fields.ends + at);
+    const Vector kind = kinds_at(at);
+    const Vector half_bits = 4 * (kind >> kClassBits);
+    const Vector separator = cpu.gather(fields.text, end) & ~(Vector(UINT32_MAX) << half_bits << half_bits);
+    store(separator, separators + at);
+    store(lexicon.symbol_index.slot(cpu, Symbol::hash_of(kind, separator)), fields.hashes + at);
+    const Vector body_class = kind % kMostClasses;
+    const Vector supply =
+        __builtin_elementwise_min((body_class - kFirstRunClass) / kMostRunBytes, Vector(Meaning::kSpelled));
+    wordless = cpu.compress(mask_of((body_class < kFirstWordClass) & (body_class != kCopyClass)),
+                            supply << 24 | (end - start) << 16 | start, wordless);
   }
-  shared_ends = ends;
+  uint32_t* rare_end = separators;
+  for (uint32_t at = 0; at < fields.count; at += kWidth) {
+    const Vector slot = load(fields.hashes + at);
+    const Vector found = cpu.gather(lettered, slot);
+    const auto is_rare = ((found % (1U << Symbol::kKindBits) != kinds_at(at)) |
+                          (cpu.gather(&lettered->separator, 2 * slot) != load(separators + at)));
+    store(is_rare ? Vector(kRareLetter) : found >> (Symbol::kKindBits + 4), fields.hashes + at);
+    store(is_rare ? Vector(0) : found >> Symbol::kKindBits & 15, index_bits + at);
+    rare_end = cpu.compress(mask_of(is_rare & (kCounting + at < fields.count)), kCounting + at, rare_end);
+  }
+  self.rare = {self.rare_room_.make(rare_end - separators), static_cast<size_t>(rare_end - separators)};
+  for (const uint32_t* field = separators; Symbol & symbol : self.rare) {
+    const uint32_t bytes = fields.starts[*field + 1] - fields.ends[*field];
+    symbol = Symbol(bytes << kClassBits | (fields.bodies[*field] >> kClassShift) % kMostClasses,
+                    low_bits(bits_at(fields.text + fields.ends[*field], 0), 8 * bytes));
+    index_bits[*field++] = lexicon.meaning_of(symbol).body >> 24 & 15;
+  }
+  return wordless - self.wordless_.get();
 }
 
-[[gnu::always_inline]] inline void put_bodies(const TextSegment& segment, std::span<const Copy> copies,
-                                              const Separators& separators, Ends& ends) {
-  const Field* fields = segment.fields().data();
-  uint8_t* spelling = ends.spelling;
-  BitWriter digits = ends.digits;
-  for (const size_t field : segment.wordless()) {
-    while (!copies.empty() && copies[0].first + copies[0].count <= field) copies = copies.subspan(1);
-    if (!copies.empty() && copies[0].first <= field) continue;
-    const char* text = segment.text_of(field);
-    const Body body = fields[field].body;
-    if (body.body_class != kSpelledClass) {
-      put_run(body.body_class, text, digits);
-      continue;
-    }
-    size_t size = body.number;
-    std::memcpy(spelling, text, 32);
-    if (size > 32) [[unlikely]] {
-      size = segment.body_size(field, separators);
-      std::memcpy(spelling, text, size);
-    }
-    spelling += size;
-    *spelling++ = kEndOfWord;
+[[gnu::always_inline]] inline void Symbols::put_plain(Symbols& self, const Fields& shared_fields,
+                                                      std::span<const Copy> copies, size_t wordless) {
+  const Fields fields = shared_fields;
+  const size_t text_bytes = fields.starts[fields.count];
+  const size_t supply_bytes = text_bytes + wordless + (2 * kMostRunBytes);
+  char* const supplies = self.supplies_.make((Meaning::kSpelled + 1) * supply_bytes);
+  std::array<char*, Meaning::kSpelled + 1> ends;
+  for (size_t supply = 0; supply < ends.size(); ++supply) ends[supply] = supplies + (supply * supply_bytes);
+  for (const uint32_t body : std::span(self.wordless_.get(), wordless)) {
+    const uint8_t size = body >> 16;
+    char* const end = ends[body >> 24];
+    ends[body >> 24] = end + size + ((body >> 24) / Meaning::kSpelled);
+    std::memcpy(end, fields.text + (body & UINT16_MAX), kMostRunBytes);
+    end[size] = kEndOfWord;
   }
-  ends.spelling = spelling;
-  ends.digits = digits;
+
+  // No field takes over four bytes more than its text.
+  BitWriter plain(self.plain_room_.make(text_bytes + (4 * fields.count) + kSpareElements));
+  for (const Symbol symbol : self.rare) {
+    plain.put(uint64_t{symbol.separator} << Symbol::kKindBits | symbol.kind,
+              Symbol::kKindBits + (8 * symbol.separator_bytes()));
+  }
+  const uint8_t* const index_bits = self.index_bits_.get();
+  for (size_t at = 0; at < fields.count; at += kWidth)
+    put_bits(low_bits(load(fields.bodies + at), load(index_bits + at)), load(index_bits + at), plain);
+  uint8_t* copy_letters = self.copy_room_.make((2 * copies.size()) + kSpareElements);
+  for (const Copy copy : copies) {
+    const Number back(copy.field - copy.source);
+    *copy_letters++ = copy.count - 1;
+    *copy_letters++ = kMostCopiedFields + back.symbol;
+    plain.put(low_bits(copy.field - copy.source, back.extra_bits), back.extra_bits);
+  }
+#pragma unroll
+  for (unsigned alphabet = 0; alphabet < kAlphabets; ++alphabet) {
+    const char* const supply = supplies + (alphabet * supply_bytes);
+    put_run(alphabet, ends[alphabet] - supply, supply, plain);
+  }
+  self.plain = {self.plain_room_.get(), plain.end()};
+  auto* const spelling = reinterpret_cast<uint8_t*>(supplies + (Meaning::kSpelled * supply_bytes));
+  self.letters.counts[kFieldStream] = fields.count;
+  self.letters.counts[kSpellingStream] = reinterpret_cast<uint8_t*>(ends.back()) - spelling;
+  self.letters.counts[kCopyStream] = 2 * copies.size();
+  self.letters.fields = fields.hashes;
+  self.letters.bytes = {nullptr, spelling, self.copy_room_.get()};
 }
 
-}  // namespace
-
-void Symbols::assign(const TextSegment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
-                     const Automaton& field_coder) {
-  const size_t count = segment.fields().size();
-  Ends ends{field_room_.make(count),
-            BitWriter(index_room_.make(5 * count + 8)),  // a copy has 39 plain bits at most
-            spelling_room_.make(segment.size() + count + 32),
-            BitWriter(digit_room_.make(segment.size() + 8))};
-  copy_numbers.clear();
-  run_fastest<put_symbols>(segment.fields(), copies, lexicon.classes.data(), field_coder, ends, copy_numbers);
-  run_fastest<put_bodies>(segment, copies, lexicon.separators, ends);
-  fields = {field_room_.get(), ends.symbols};
-  spelling = {spelling_room_.get(), ends.spelling};
-  index_bits = {index_room_.get(), ends.indexes.end()};
-  digit_bits = {digit_room_.get(), ends.digits.end()};
+void Symbols::assign(std::string_view text, const Lexicon& lexicon) {
+  Fields fields = field_finder_.find(text, lexicon);
+  const std::span<const Copy> copies =
+      lexicon.has_copies ? copy_finder.join(fields) : std::span<const Copy>();
+  letters = {};
+  run_fastest<put_plain>(*this, fields, copies, run_on_vectors<list_letters>(*this, fields, lexicon));
 }
 
 }  // namespace prefixsort::text

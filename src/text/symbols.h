@@ -1,87 +1,63 @@
-// The symbols of a segment. A field has a symbol, class << 8 | separator, and then, by class:
+// The symbols of a segment. Each field has a letter, and then, by its class:
 //
-//   word      its class's prefix and its index, in the index bits. The symbol has the leader of its group
-//   run       groups of digits, in the digit bits
+//   word      its index, in the plain bits
+//   run       its characters, in the supply of its alphabet
 //   spelled   its bytes and kEndOfWord, in the spelling
-//   copy      three numbers: lines back, column, and count (0 for all that remains of that line)
+//   copy      two letters of the copies' stream: its count less 1, and 16 plus how many fields back (Number)
+//
+// The plain bits are the symbol of each field with the rare letter, the indexes, the extra bits of the
+// copies, and the supply of each alphabet as digits (runs.h).
 
 #pragma once
 
-#include "text/automaton.h"
 #include "text/copies.h"
+#include "text/lanes.h"
 
 namespace prefixsort::text {
 
 // An LF is never spelled.
 constexpr char kEndOfWord = '\n';
 
-// The numbers of a copy. Each has a context tree of its own.
-enum Stream : uint8_t { kLinesBackStream, kColumnStream, kCountStream, kStreams };
-
-// A number below 2^15: small ones are symbols, and the others are cut into a size and extra bits,
-// which go with the indexes.
+// A number below 2^16: small ones are symbols, and the others are cut into a size and extra bits.
 struct Number {
   static constexpr uint32_t kSmall = 32;
-  static constexpr uint32_t kSymbols = kSmall + 20;
+  static constexpr uint32_t kSymbols = kSmall + 22;
 
-  explicit Number(uint32_t value) : symbol(value) {
-    if (value < kSmall) return;
-    extra_bits = std::bit_width(value) - 2;
-    symbol = kSmall + (extra_bits - 4) * 2 + (value >> extra_bits & 1);
-    extra = value % (1U << extra_bits);
-  }
+  explicit Number(uint32_t value)
+      : extra_bits(value < kSmall ? 0 : std::bit_width(value) - 2),
+        symbol(value < kSmall ? value : kSmall + ((extra_bits - 4) * 2) + (value >> extra_bits & 1)) {}
   static unsigned extra_bits_of(uint32_t symbol) { return symbol < kSmall ? 0 : (symbol - kSmall) / 2 + 4; }
   static uint32_t value_of(uint32_t symbol, uint32_t extra) {
     return symbol < kSmall ? symbol : (2 + symbol % 2) << extra_bits_of(symbol) | extra;
   }
 
+  unsigned extra_bits;
   uint32_t symbol;
-  uint32_t extra = 0;
-  uint8_t extra_bits = 0;
-};
-
-// What is known of a copy before its numbers.
-class CopyContext {
- public:
-  CopyContext(uint8_t last_mark, uint32_t symbol, uint32_t last_lines_back, size_t column)
-      : features_(last_mark | at(1, symbol % kMostSeparators) | at(2, std::bit_width(last_lines_back)) |
-                  at(3, column)) {}
-
-  Features for_lines_back() const { return features_; }
-  // `fields` are those of the source line that are still in question.
-  Features within_line(uint32_t lines_back, size_t fields) const {
-    return features_ | at(4, std::bit_width(lines_back)) | at(5, fields);
-  }
-
- private:
-  static Features at(unsigned place, size_t value) { return std::min<Features>(value, 255) << (8 * place); }
-
-  Features features_;
 };
 
 // A segment as it goes to the entropy coder.
 class Symbols {
  public:
-  struct CopyNumber {
-    Features features;
-    uint32_t symbol;
-    Stream stream;
-  };
+  // Takes kMostSegmentBytes at most.
+  void assign(std::string_view text, const Lexicon& lexicon);
 
-  void assign(const TextSegment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
-              const Automaton& field_coder);
-
-  std::span<const uint32_t> fields;
-  std::span<const uint8_t> spelling;
-  std::vector<CopyNumber> copy_numbers;
-  std::string_view index_bits;
-  std::string_view digit_bits;
+  Letters letters;         // without numbers
+  std::span<Symbol> rare;  // those of the fields with the rare letter
+  std::string_view plain;
+  CopyFinder copy_finder;
 
  private:
-  Room<uint32_t> field_room_;
-  Room<uint8_t> spelling_room_;
-  Room<char> index_room_;
-  Room<char> digit_room_;
+  static size_t list_letters(Vectors cpu, Symbols& self, const Fields& fields, const Lexicon& lexicon);
+  static void put_plain(Symbols& self, const Fields& fields, std::span<const Copy> copies, size_t wordless);
+
+  FieldFinder field_finder_;
+  Room<uint8_t> index_bits_;
+  Room<uint32_t> wordless_;  // supply:8 | size:8 | start:16
+  Room<uint32_t> rare_fields_;
+  Room<Symbol> rare_room_;
+  Room<uint8_t> copy_room_;
+  Room<char> supplies_;
+  Room<char> plain_room_;
 };
 
 }  // namespace prefixsort::text

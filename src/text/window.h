@@ -13,6 +13,11 @@ class Window {
     std::memcpy(&elements_, elements, sizeof elements_);
   }
 
+  // With capitals as small letters, and some other bytes changed too.
+  [[gnu::always_inline]] Window lowered() const {
+    const Elements lower = elements_ | 0x20;
+    return Window(&lower);
+  }
   [[gnu::always_inline]] Mask equal(uint8_t value) const { return mask_of(elements_ == value); }
   [[gnu::always_inline]] Mask equal(const Window& other) const {
     return mask_of(elements_ == other.elements_);

@@ -1,7 +1,7 @@
 #include "format/legacy/slotted_blocks.h"
 
-#include "format/legacy/model_cache.h"
 #include "format/legacy/tight_block.h"
+#include "format/legacy/tight_model.h"
 
 namespace prefixsort {
 
@@ -50,10 +50,11 @@ bool KeyFile::Slotted::is_tight() const {
   return ((file.footer().version - kPlainVersion) & kTightFeature) != 0;
 }
 
-std::shared_ptr<const TextModel> KeyFile::Slotted::model() const {
+std::shared_ptr<const TightModel> KeyFile::Slotted::model() const {
   constexpr size_t kList = list_of(Section::kMetadata);
   const Slot place = file.slot(kList, file.footer().slots[kList] - 1);
-  return cached_model(place.content_checksum, [&] { return file.content(place, place.offset, place.bytes); });
+  return TightModel::cached(place.content_checksum,
+                            [&] { return file.content(place, place.offset, place.bytes); });
 }
 
 // The first key ties the block to its slot, in case a write went to the wrong place.
@@ -86,7 +87,7 @@ std::string_view KeyFile::Slotted::ordinary_block(uint64_t block, std::string& b
   if (!is_tight() || !is_tight_block(stored)) return stored;
   const std::string tight(stored);
   buffer.resize(at);
-  const std::shared_ptr<const TextModel> text_model = model();
+  const std::shared_ptr<const TightModel> text_model = model();
   try {
     append_loosened(tight, *text_model, buffer);
   } catch (const Error& error) {

@@ -5,6 +5,8 @@
 
 namespace prefixsort {
 
+struct TightModel;
+
 // The blocks of a key file of version 1 to 4, where each has a slot.
 struct KeyFile::Slotted {
   using Slot = RecordFile::Slot;
@@ -13,7 +15,7 @@ struct KeyFile::Slotted {
   // A file that has none gets an empty set.
   const Signposts& signposts();
   bool is_tight() const;
-  std::shared_ptr<const TextModel> model() const;
+  std::shared_ptr<const TightModel> model() const;
   Slot slot(uint64_t block) const;
   std::string first_key(const Slot& slot) const;
   std::string_view checked(std::string_view stored, const Slot& place, uint64_t block) const;

@@ -23,6 +23,7 @@
 #include "format/cdx_fold.h"
 #include "format/fixed_record.h"
 #include "format/key_block.h"
+#include "format/legacy/tight_model.h"
 #include "text/window.h"
 
 namespace prefixsort {
@@ -78,18 +79,18 @@ bool is_tight_block(std::string_view stored_block) {
   return parts_of(stored_block).packed_body.starts_with(kForeignMethod);
 }
 
-std::string loosened_first_key(std::string_view stored_key, const TextModel& model) {
+std::string loosened_first_key(std::string_view stored_key, const TightModel& model) {
   if (!stored_key.starts_with(kPackedKeyMark)) return std::string(stored_key);
   ByteReader fields(stored_key.substr(1));
   const auto sum = take_record<uint32_t>(fields);
   std::string folded;
-  unpack(fields.rest(), kMostStreamBytes, folded, &model);
+  model.unpack(fields.rest(), kMostStreamBytes, folded);
   std::string key(Unfolder().next(0, {}, {}, folded));
   if (static_cast<uint32_t>(checksum(key)) != sum) fail_to_loosen();
   return key;
 }
 
-void append_loosened(std::string_view tight_block, const TextModel& model, std::string& out) {
+void append_loosened(std::string_view tight_block, const TightModel& model, std::string& out) {
   const BlockParts parts = parts_of(tight_block);
   Borrowed<Streams> borrowed;
   auto& streams = *borrowed;
@@ -98,7 +99,7 @@ void append_loosened(std::string_view tight_block, const TextModel& model, std::
   streams.is_folded = fields.varint() != 0;
   unpack(fields.sized(), kMostStreamBytes, streams.counts);
   unpack(fields.sized(), kMostStreamBytes, streams.lcps);
-  unpack(fields.rest(), kMostStreamBytes, streams.text, &model);
+  model.unpack(fields.rest(), kMostStreamBytes, streams.text);
 
   // The encoder has room for as many bytes of numbers as its blocks have. Two lengths take seven at most.
   BlockEncoder block(std::max(streams.text.size(), streams.counts.size() + (7 * streams.lcps.size())),

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/test_folder.h"
+#include "format/legacy/tight_model.h"
 #include "format/record_file.h"
-#include "format/text_model.h"
 
 namespace prefixsort {
 namespace {
@@ -39,11 +39,11 @@ TEST_F(TightFile, IsRead) {
 }
 
 // As later releases stored it. The file's first keys are plain.
-std::string with_packed_first_key(std::string_view tight, const TextModel& model) {
+std::string with_packed_first_key(std::string_view tight) {
   const BlockParts parts = parts_of(tight);
   std::string key = "\n";
   key += bytes_of(static_cast<uint32_t>(checksum(parts.first_key)));
-  pack(parts.first_key, Codec::kSmall, key, &model);
+  pack(parts.first_key, Codec::kSmall, key);
   std::string block;
   append_block(parts.first_ordinal, key, block, [&] { block += parts.packed_body; });
   return block;
@@ -52,10 +52,10 @@ std::string with_packed_first_key(std::string_view tight, const TextModel& model
 // Past the block's own checksum, as a faulty codec would be.
 TEST_F(TightFile, NeverGivesWrongKeys) {
   const KeyFile file(File::open(path_));
-  const TextModel model(file.record(Section::kMetadata, file.records(Section::kMetadata)));
+  const TightModel model(file.record(Section::kMetadata, file.records(Section::kMetadata)));
   for (uint64_t block = 0; block < file.blocks(); ++block) {
     const auto [begin, end] = file.extent(block);
-    const std::string tight = with_packed_first_key(read_file(path_).substr(begin, end - begin), model);
+    const std::string tight = with_packed_first_key(read_file(path_).substr(begin, end - begin));
     ASSERT_TRUE(is_tight_block(tight));
     std::string buffer;
     const Totals expected = totals_of(BlockCursor(file.view_block(block, buffer)));

@@ -1,15 +1,51 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <string>
 #include <vector>
 
+#include "base/cpu.h"
 #include "base/varint.h"
-#include "text/lanes.h"
-#include "text/perfect_hash.h"
 
 namespace prefixsort::text {
+
+constexpr size_t kMostLanes = 4;
+constexpr unsigned kScaleBits = 12;
+constexpr uint32_t kScale = 1U << kScaleBits;
+constexpr uint32_t kLeastState = 1U << 16;
+
+// A symbol's chance: it owns `width` of kScale slots, from `start`.
+struct SlotSpan {
+  uint16_t start;
+  uint16_t width;
+};
+
+// Lanes of rANS that share one stream: each lane's state in 4 bytes, and then words of 2. It knows no end:
+// the caller sees to it that there is a word to read for each `take`.
+struct LaneReader {
+  LaneReader(const char* stream, size_t lanes) : at(stream + 4 * lanes) {
+    std::memcpy(states.data(), stream, 4 * lanes);
+  }
+
+  uint32_t slot(size_t lane) const { return states[lane] % kScale; }
+
+  [[gnu::always_inline]] void take(size_t lane, SlotSpan slots) {
+    const uint32_t state = (states[lane] >> kScaleBits) * slots.width + slot(lane) - slots.start;
+    uint16_t word = 0;
+    std::memcpy(&word, at, 2);
+    const uint32_t refilled = computed(state << 16 | word);
+    const char* next = computed(at + 2);
+    const bool low = state < kLeastState;
+    states[lane] = __builtin_unpredictable(low) ? refilled : state;
+    at = __builtin_unpredictable(low) ? next : at;
+  }
+
+  const char* at;
+  std::array<uint32_t, kMostLanes> states{};
+};
 
 // Up to six facts, a byte each, that writer and reader both know before a symbol.
 using Features = uint64_t;
@@ -23,7 +59,6 @@ constexpr unsigned kSymbolBits = 19;
 class ContextTree {
  public:
   static constexpr uint32_t kEscape = (1U << kSymbolBits) - 1;
-  static constexpr size_t kMostSymbolBytes = 8;
   static constexpr unsigned kLeastScaleBits = 5;
   static constexpr size_t kMostLeafEntries = 1500;
   static constexpr size_t kMostEntries = 30'000;
@@ -34,7 +69,7 @@ class ContextTree {
     uint32_t shift;  // of the feature that picks the child; an only child is picked by a byte that is zero
   };
   struct Entry {
-    uint32_t key;  // for reading: the symbol's mark << 24 | the symbol
+    uint32_t key;  // the symbol's mark << 24 | the symbol
     SlotSpan slots;
   };
 
@@ -45,9 +80,6 @@ class ContextTree {
       const Node node = nodes[first];
       return leaves[node.row + static_cast<uint8_t>(features >> node.shift)];
     }
-    // No two leaves start within the same 32 slots.
-    static uint32_t key_of(uint32_t leaf, uint32_t symbol) { return (leaf << (kSymbolBits - 13)) + symbol; }
-    Entry find(uint32_t key) const { return by_key[index.slot(key)]; }
     const Entry& at(uint32_t leaf, uint32_t slot) const {
       return entries[slots[(leaf >> 8) + (slot >> (leaf & 31))]];
     }
@@ -56,38 +88,14 @@ class ContextTree {
     const uint32_t* leaves;
     const uint16_t* slots;
     const Entry* entries;
-    const Entry* by_key;
-    PerfectHash::View index;
   };
 
   ContextTree() = default;
-  // Reads what `train_context_tree` wrote. A symbol's mark is handed to its reader for free. Throws kCorrupt.
+  // A symbol's mark is handed to its reader for free. Throws kCorrupt.
   ContextTree(ByteReader& stored, const std::function<uint8_t(uint32_t symbol)>& mark_of);
 
-  View view() const {
-    return {nodes_.data(), leaves_.data(), slots_.data(), entries_.data(), by_key_.data(), index_.view()};
-  }
+  View view() const { return {nodes_.data(), leaves_.data(), slots_.data(), entries_.data()}; }
   uint32_t find_leaf(Features features) const { return view().find_leaf(features >> root_shift_, features); }
-
-  [[gnu::always_inline]] void put(LaneWriter& out, uint32_t leaf, uint32_t symbol) const {
-    const uint32_t key = View::key_of(leaf, symbol);
-    const Entry entry = view().find(key);
-    if (entry.key == key) return out.put(entry.slots);
-    put_escaped(out, leaf, symbol);
-  }
-
-  [[gnu::always_inline]] void put_escaped(LaneWriter& out, uint32_t leaf, uint32_t symbol) const {
-    const uint32_t key = View::key_of(common_leaf_, symbol);
-    const Entry entry = view().find(key);
-    if (entry.key == key) {
-      out.put(entry.slots);
-    } else {
-      out.put({static_cast<uint16_t>(symbol % kScale), 1});
-      out.put({static_cast<uint16_t>(symbol / kScale * kHighWidth), kHighWidth});
-      out.put(view().at(common_leaf_, kScale - 1).slots);
-    }
-    out.put(view().at(leaf, kScale - 1).slots);
-  }
 
   [[gnu::always_inline]] uint32_t take(LaneReader& in, size_t lane, uint32_t leaf) const {
     const uint32_t symbol = take_from(in, lane, leaf);
@@ -104,9 +112,6 @@ class ContextTree {
     return high * kScale + low;
   }
 
-  void prefetch_for_reading(size_t symbols) const;
-  size_t memory_bytes() const;
-
  private:
   class Loader;
   static constexpr uint16_t kHighWidth = kScale >> (kSymbolBits - kScaleBits);
@@ -121,19 +126,8 @@ class ContextTree {
   uint32_t common_leaf_ = 0;
   std::array<Node, 256> nodes_{};
   std::vector<uint32_t> leaves_;
-  std::vector<uint16_t> slots_;  // for reading: slot -> entry
+  std::vector<uint16_t> slots_;  // slot -> entry
   std::vector<Entry> entries_;
-  PerfectHash index_;  // for writing
-  std::vector<Entry> by_key_;
 };
-
-// Counts are stored as logarithms, in thirds of a bit.
-constexpr unsigned kLevelsPerBit = 3;
-constexpr unsigned kMostLevel = 24 * kLevelsPerBit;
-unsigned level_of_count(uint32_t count);
-uint32_t count_of_level(unsigned level);
-
-// How many slots a leaf gets in memory.
-unsigned scale_bits_for(size_t entries, uint64_t total);
 
 }  // namespace prefixsort::text

@@ -10,7 +10,7 @@
 // The lanes have the field symbols, then the spelling, then in the first lane all copies' numbers. Each lane
 // has an equal stretch of the first two, and the last also what is left.
 
-#include "text/version4.h"
+#include "format/legacy/version4.h"
 
 #include <algorithm>
 
@@ -20,8 +20,7 @@ namespace {
 constexpr unsigned kOtherTags = 255;
 constexpr size_t kMostMarks = 254;
 
-std::array<uint8_t, 1U << kClassBits> tags_of(const Lexicon& lexicon) {
-  std::array tags = lexicon.tags;
+ByClass with_runs(ByClass tags) {
   tags[kCopyClass] = kCopyClass;
   for (unsigned alphabet = 0; alphabet < kAlphabets; ++alphabet) {
     for (unsigned size = 1; size <= kMostRunBytes; ++size) {
@@ -35,23 +34,23 @@ std::array<uint8_t, 1U << kClassBits> tags_of(const Lexicon& lexicon) {
 
 }  // namespace
 
-Version4Coder::Version4Coder(ByteReader& stored, const Lexicon& lexicon)
-    : tags_(tags_of(lexicon)),
-      marks_(load_marks(stored.sized(), lexicon)),
+Version4Coder::Version4Coder(ByteReader& stored, const ByClass& tags, const EndsLine& ends_line)
+    : tags_(with_runs(tags)),
+      marks_(load_marks(stored.sized(), ends_line)),
       fields_(stored, [this](uint32_t symbol) { return mark_of(symbol); }),
       spelling_(stored, [](uint32_t byte) { return byte; }) {}
 
-std::vector<uint8_t> Version4Coder::load_marks(std::string_view pairs, const Lexicon& lexicon) {
+std::vector<uint8_t> Version4Coder::load_marks(std::string_view pairs, const EndsLine& ends_line) {
   if (pairs.size() % 2 != 0 || pairs.size() > 2 * kMostMarks)
     fail(Fault::kCorrupt, "a text model's marks are damaged");
   const auto tag_of = [&](size_t mark) { return static_cast<uint8_t>(pairs[2 * mark - 2]); };
   const auto separator_of = [&](size_t mark) { return static_cast<uint8_t>(pairs[2 * mark - 1]); };
   std::array<uint8_t, kMostSeparators> others{};
   for (unsigned separator = 0; separator < kMostSeparators; ++separator)
-    others[separator] = lexicon.separators.ends_line(separator) ? 0 : 255;
+    others[separator] = ends_line[separator] ? 0 : 255;
   for (size_t mark = 1; 2 * mark <= pairs.size(); ++mark) {
     if (tag_of(mark) == kOtherTags) others[separator_of(mark)] = mark;
-    if (lexicon.separators.ends_line(separator_of(mark))) line_ends_ = mark + 1;
+    if (ends_line[separator_of(mark)]) line_ends_ = mark + 1;
   }
   std::vector<uint8_t> marks(1U << 16);
   for (size_t row = 0; row < marks.size(); row += kMostSeparators) std::ranges::copy(others, &marks[row]);
@@ -67,7 +66,6 @@ template <typename Symbol>
                                                                size_t lanes, std::span<Symbol> symbols) {
   constexpr bool kFields = sizeof(Symbol) > 1;
   const ContextTree& tree = kFields ? self.fields_ : self.spelling_;
-  tree.prefetch_for_reading(symbols.size());
   LaneReader reader = shared_reader;  // a copy that can live in registers
   const ContextTree::View view = tree.view();
   const uint32_t line_ends = kFields ? self.line_ends_ : 0;

@@ -6,12 +6,11 @@
 //
 // A leaf's last level is that of its escape.
 
-#include "text/context_tree.h"
+#include "format/legacy/context_tree.h"
 
-#include <cmath>
 #include <numeric>
 
-#include "text/prefetch.h"
+#include "text/automaton.h"
 #include "text/rans.h"
 
 namespace prefixsort::text {
@@ -21,18 +20,6 @@ void require(bool holds) {
   if (!holds) fail(Fault::kCorrupt, "a text model's context tree is damaged");
 }
 
-}  // namespace
-
-unsigned level_of_count(uint32_t count) {
-  return std::lround(std::log2(static_cast<float>(count)) * kLevelsPerBit);
-}
-
-uint32_t count_of_level(unsigned level) {
-  constexpr std::array<uint64_t, kLevelsPerBit> kRoots = {1000, 1260, 1587};
-  return ((kRoots[level % kLevelsPerBit] << level / kLevelsPerBit) + 500) / 1000;
-}
-
-// Finer tables save nothing, and crowd the cache.
 unsigned scale_bits_for(size_t entries, uint64_t total) {
   constexpr unsigned kUsualScaleBits = 9;
   const unsigned entry_bits = std::bit_width(entries);
@@ -40,6 +27,8 @@ unsigned scale_bits_for(size_t entries, uint64_t total) {
       std::min({static_cast<unsigned>(std::bit_width(total / 2)), entry_bits + 7, kUsualScaleBits});
   return std::clamp(std::max(entry_bits + 1, wanted), ContextTree::kLeastScaleBits, kScaleBits);
 }
+
+}  // namespace
 
 class ContextTree::Loader {
  public:
@@ -50,7 +39,7 @@ class ContextTree::Loader {
     require(count < kMostEntries);
     for (uint64_t symbol = 0; symbols_.size() < count;) {
       symbol += stored_.varint();
-      require(symbol < kEscape - 512);  // see key_of
+      require(symbol < kEscape);
       symbols_.push_back(uint32_t{mark_of(symbol)} << 24 | symbol);
     }
     tree_.common_leaf_ = load_leaf();
@@ -60,10 +49,6 @@ class ContextTree::Loader {
     } else {
       tree_.root_shift_ = load_children(kind, tree_.nodes_, [&] { return load_inner_node(); });
     }
-    tree_.index_ = PerfectHash(keys_);
-    tree_.by_key_.assign(tree_.index_.slots(), {UINT32_MAX});
-    for (size_t i = 0; i < keys_.size(); ++i)
-      tree_.by_key_[tree_.view().index.slot(keys_[i])] = {keys_[i], key_slots_[i]};
   }
 
  private:
@@ -126,9 +111,6 @@ class ContextTree::Loader {
       one.slots = {static_cast<uint16_t>(start << shift), static_cast<uint16_t>(width << shift)};
       tree_.slots_.insert(tree_.slots_.end(), width, entry++);
       start += width;
-      if (one.key == kEscape) continue;
-      keys_.push_back(View::key_of(leaf, one.key & kEscape));
-      key_slots_.push_back(one.slots);
     }
     return leaf;
   }
@@ -137,26 +119,10 @@ class ContextTree::Loader {
   ContextTree& tree_;
   std::vector<uint32_t> symbols_;  // with their marks
   std::vector<uint32_t> widths_;
-  std::vector<uint32_t> keys_;
-  std::vector<SlotSpan> key_slots_;
 };
 
 ContextTree::ContextTree(ByteReader& stored, const std::function<uint8_t(uint32_t)>& mark_of) {
   Loader(stored, *this).load(mark_of);
-  leaves_.shrink_to_fit();
-  slots_.shrink_to_fit();
-  entries_.shrink_to_fit();
-}
-
-void ContextTree::prefetch_for_reading(size_t symbols) const {
-  prefetch_table(leaves_, symbols);
-  prefetch_table(slots_, symbols);
-  prefetch_table(entries_, symbols);
-}
-
-size_t ContextTree::memory_bytes() const {
-  return std::span(leaves_).size_bytes() + std::span(slots_).size_bytes() + std::span(entries_).size_bytes() +
-         index_.memory_bytes() + std::span(by_key_).size_bytes();
 }
 
 }  // namespace prefixsort::text
