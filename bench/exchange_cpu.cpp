@@ -1,11 +1,11 @@
 // One node's CPU time in the exchange, as origin and as owner, in one thread and with no network.
 //
-//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu [avx2]
+//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|cpu [avx2]
 //
-// FILE's lines are dealt to the origins, each of which writes its share as runs under FOLDER. Each range then
-// goes from the runs to a segment and a recovery file. A node serves as many slices as it pulls, so 375 MB
-// with 800 origins and one range is a tenth of a node's work when 800 nodes sort 3 TB. `avx2` keeps the
-// vector code to what most rented cores have.
+// FILE's lines are dealt to the origins, each of which packs its share as a run under FOLDER, untimed. Each
+// range then goes from the runs to a segment and a recovery file. A node serves as many slices as it pulls,
+// so 375 MB with 800 origins and one range is a tenth of a node's work when 800 nodes sort 3 TB. `avx2` keeps
+// the vector code to what most rented cores have.
 
 #include <fmt/format.h>
 #include <malloc.h>
@@ -15,6 +15,7 @@
 #include "base/cpu.h"
 #include "cpu_seconds.h"
 #include "dealt_keys.h"
+#include "exchange/origin/packed_run.h"
 #include "exchange/owner/range_pull.h"
 #include "exchange/planning/training.h"
 #include "exchange/test_channel.h"
@@ -22,8 +23,6 @@
 
 namespace prefixsort {
 namespace {
-
-constexpr size_t kRuns = 6;
 
 class TimedChannel : public TestChannel {
  public:
@@ -37,26 +36,45 @@ class TimedChannel : public TestChannel {
   double seconds = 0;
 };
 
-// Deals one in `stride` of the keys to the runs of so many sources.
-std::vector<SourceRuns> write_sources(const SortedKeys& keys, size_t count, size_t stride,
-                                      const Path& folder) {
+// Deals one in `stride` of the keys to so many sources.
+std::vector<SortedKeys> deal(const SortedKeys& keys, size_t count, size_t stride) {
   std::mt19937_64 random(count);
-  std::vector<SortedKeys> shares(count * kRuns);
+  std::vector<SortedKeys> shares(count);
   for (const Entry& entry : keys) {
     for (uint64_t left = entry.count; left > 0; --left) {
-      const size_t run = random() % (shares.size() * stride);
-      if (run < shares.size()) add_sorted(entry.key, shares[run]);
+      if (const size_t source = random() % (count * stride); source < count)
+        add_sorted(entry.key, shares[source]);
     }
   }
-  std::vector<SourceRuns> sources(count);
-  for (size_t run = 0; run < shares.size(); ++run) {
-    KeyFileWriter writer(File::create(folder / "run"), kSourceRunOptions);
-    for (const Entry& entry : shares[run]) writer.add(entry);
-    writer.finish();
-    sources[run / kRuns].push_back(std::make_unique<KeyFile>(File::open(folder / "run")));
-    std::filesystem::remove(folder / "run");
+  return shares;
+}
+
+SourceRuns open_run(const Path& path) {
+  SourceRuns runs;
+  runs.push_back(std::make_unique<KeyFile>(File::open(path)));
+  std::filesystem::remove(path);
+  return runs;
+}
+
+SourceRuns write_sample(const SortedKeys& keys, const Path& path) {
+  KeyFileWriter writer(File::create(path), kSourceRunOptions);
+  for (const Entry& entry : keys) writer.add(entry);
+  writer.finish();
+  return open_run(path);
+}
+
+SourceRuns pack_run(const SortedKeys& keys, const Plan& plan, const Path& path, SliceTable& table) {
+  std::string text;
+  std::vector<KeyRef> places;
+  for (const Entry& entry : keys) {
+    places.insert(places.end(), entry.count, KeyRef(text.size(), entry.key.size()));
+    text += entry.key;
   }
-  return sources;
+  text.append(kTextPaddingBytes, '\0');
+  RunPacker packer(path, {.plan = &plan}, table);
+  if (SortedBucket all{.keys = {text.data(), places}}; !keys.empty()) packer.add(all);
+  packer.finish();
+  return open_run(path);
 }
 
 Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, bool whole,
@@ -71,15 +89,15 @@ Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, 
   training.set_max_bytes(256 << 10);
   *message.mutable_models() = train_models(sample, training, 5 << 20);
   // A sample this small proves shorter prefixes than a real node's runs do. Each slice must still pay.
-  if (whole) message.mutable_models()->set_whole_keys(true);
+  message.mutable_models()->set_whole_keys(whole);
   Plan plan(message);
-  if (packing == "balanced") plan.packing.codec = Codec::kBalanced;
+  plan.packing.long_heads = plan.packing.has_tail_code();
   if (packing == "cpu") plan.packing.codec = Codec::kNone;
   return plan;
 }
 
-void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Path& folder,
-             const Totals& input) {
+void measure(const std::vector<SourceRuns>& sources, const std::deque<SliceTable>& tables, const Plan& plan,
+             const Path& folder, const Totals& input) {
   SpillBudget budget{.free_bytes = 500 << 20, .folder = folder};
   double origins_s = 0;
   double ordering_s = 0;
@@ -96,8 +114,11 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
   std::iota(source_set.begin(), source_set.end(), 0);
   for (size_t range = 0; range <= plan.splitters.size(); ++range) {
     const Bounds bounds = Bounds::of_range(plan.splitters, range);
-    TimedChannel channel(sources, budget,
-                         {bounds, plan.packing, sources.size() < 128 ? 64U << 10 : 256U << 10});
+    TestChannel::Options slices{bounds, plan.packing, sources.size() < 128 ? 64U << 10 : 256U << 10};
+    for (size_t at = 0; at < tables.size(); ++at) {
+      if (const auto slice = tables[at].find(plan, range)) slices.stored[at] = *slice;
+    }
+    TimedChannel channel(sources, budget, slices);
     const double start_s = cpu_seconds();
     RangePull pull(channel, budget, plan.packing, sources.size());
     pull.settle_order(bounds);
@@ -147,26 +168,27 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
 int main(int count, char** words) {
   using namespace prefixsort;
   if (count != 7 && count != 8) {
-    fmt::print(stderr,
-               "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu [avx2]\n");
+    fmt::print(stderr, "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|cpu [avx2]\n");
     return 2;
   }
   if (count == 8) cpu_level = std::min(cpu_level, CpuLevel::kAvx2);
   const Path folder = words[4];
   std::vector<SourceRuns> sources;
+  std::deque<SliceTable> tables;
   std::optional<Plan> plan;
   Totals input;
   {
     const std::string text = read_file(words[1]);
     const SortedKeys keys = to_entries(lines_of(text));
     for (const Entry& entry : keys) input.add(entry.key, entry.count);
-    sources = write_sources(keys, std::stoul(words[2]), 1, folder);
     // The model's source is as large as one of 16, however many there are.
-    plan = make_plan(keys, std::stoul(words[3]), write_sources(keys, 1, 16, folder)[0],
+    plan = make_plan(keys, std::stoul(words[3]), write_sample(deal(keys, 1, 16)[0], folder / "run"),
                      words[5] == std::string("whole"), words[6]);
+    for (const SortedKeys& share : deal(keys, std::stoul(words[2]), 1))
+      sources.push_back(pack_run(share, *plan, folder / "run", tables.emplace_back()));
   }
   // As in a node.
   ::mallopt(M_MMAP_THRESHOLD, 16 << 20);   // NOLINT(concurrency-mt-unsafe)
   ::mallopt(M_TRIM_THRESHOLD, 500 << 20);  // NOLINT(concurrency-mt-unsafe)
-  for (int repeat = 0; repeat < 3; ++repeat) measure(sources, *plan, folder, input);
+  for (int repeat = 0; repeat < 3; ++repeat) measure(sources, tables, *plan, folder, input);
 }

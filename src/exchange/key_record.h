@@ -60,6 +60,22 @@ struct KeyRecord {
   static constexpr uint32_t kLong = UINT32_MAX;
 };
 
+// Goes with each key record of a slice whose model packs tails. With a count, that record has only the key's
+// head, and no count of its own. Without a packed tail, a head is the whole key.
+struct TailRecord {
+  uint64_t count = 0;
+  Padded packed;
+
+  [[gnu::always_inline]] static TailRecord read(SpillBuffer::Reader& records) {
+    invariant(records.more(), "each key has a record of its tail");
+    return {records.fields().varint(), Padded(records.fields().sized())};
+  }
+  [[gnu::always_inline]] void write(SpillBuffer& records) const {
+    char* const out = records.add_blank(packed.size(), count);
+    if (!packed.empty()) copy_text(packed, out);
+  }
+};
+
 // Reads the records as they lie on the spill buffer, without putting the keys together.
 class SuffixRecordCursor {
  public:

@@ -1,5 +1,6 @@
 #include "format/block.h"
 
+#include "format/codec.h"
 #include "format/fixed_record.h"
 
 namespace prefixsort {
@@ -30,6 +31,15 @@ std::string block_without_tails(std::string_view stored_block) {
   std::string block(sizeof(uint32_t), '\0');
   append_varint(block, 1 + columns.size());
   return std::move(block.append(1, '\0').append(columns));
+}
+
+uint64_t text_bytes_of_block(std::string_view stored_block) {
+  ByteReader fields(stored_block);
+  take_record<uint32_t>(fields);
+  ByteReader body(fields.sized());
+  if (const uint64_t bytes = body.varint(); bytes > 0) return bytes;
+  body.sized();
+  return unpacked_bytes_of(body.rest());
 }
 
 }  // namespace prefixsort

@@ -28,6 +28,9 @@ size_t verify_block(std::string_view stored_blocks, uint64_t seed = 0);
 std::string_view tails_of_block(std::string_view stored_block);
 std::string block_without_tails(std::string_view stored_block);
 
+// How much text a block unpacks to, without what LCPs cover. Its model must pack no tails.
+uint64_t text_bytes_of_block(std::string_view stored_block);
+
 // A block, and what a file's index says of it.
 struct PackedBlock {
   std::string stored;

@@ -92,12 +92,21 @@ void BlockBuilder::add_with_tail(const Entry& entry, Padded key, Padded packed_t
       model_->codes().tails->pack(line, head.size(), packed_tail_);
       tail = Padded(packed_tail_.view());
     }
-    const bool fits =
-        !head_bytes || add_and_judge(*tails_, tail, line.size() - std::max<size_t>(row.lcp, head.size()));
+    bool fits = true;
+    if (head_bytes == line.size()) {  // whoever packed the tail has judged it
+      tails_->add(tail);
+    } else if (head_bytes) {
+      fits = add_and_judge(*tails_, tail, line.size() - std::max<size_t>(row.lcp, head.size()));
+    }
     weigh(tails_->size());
     return fits;
   };
   if (entries_ == 1) spare_ = key.substr(0, entry.lcp);  // the block's base
+  if (holds_cdx_lines_ && !packed_tail.empty() && TailCode::has_tail(key)) {
+    packed_tail_.clear();
+    model_->codes().tails->unpack(key, packed_tail, packed_tail_);
+    key = Padded(packed_tail_.view());
+  }
   if (add_row({key, entry.lcp, entry.count}, packed_tail)) [[likely]]
     return;
 

@@ -20,7 +20,14 @@ struct BlockColumns {
   [[gnu::always_inline]] void add(uint32_t lcp, auto suffix, uint64_t count, bool is_plain) {
     const int64_t step = int64_t{lcp} - std::exchange(last_lcp, lcp);
     const bool is_odd = count != 1 || is_plain;
-    numbers.add_varint((2 * ((2 * step) ^ (step >> 63))) + (is_odd ? 1 : 0));
+    const uint64_t number = (2 * ((2 * step) ^ (step >> 63))) + (is_odd ? 1 : 0);
+    if (number < 1 << 14) [[likely]] {  // nothing foretells whether it takes one byte or two
+      const uint64_t has_two = (number + (1 << 14) - 128) >> 14;
+      const uint16_t bytes = (number & 127) | has_two << 7 | number >> 7 << 8;
+      std::memcpy(numbers.extend(1 + has_two), &bytes, sizeof bytes);
+    } else {
+      numbers.add_varint(number);
+    }
     if (is_plain) numbers.add_byte(1);
     if (is_odd) numbers.add_varint(count);
     char* const out = text.extend(suffix.size() + 1);
@@ -55,7 +62,7 @@ class BlockBuilder {
   // Even a block's first key is stored without its first `entry.lcp` bytes, which the reader takes from a
   // *base*: any text that starts with them, such as the key before, a separator or a range's lower bound.
   // With an LCP of 0 there, the block needs no base.
-  // `packed_tail` is from a BlockIterator with the same model.
+  // `packed_tail` is from a BlockIterator with the same model. With it, the key may be only its head.
   template <typename Text = std::string_view>
   [[gnu::always_inline]] void add(const Entry& entry, Padded packed_tail = {}) {
     invariant(!ends_before(entry), "a full block takes no more entries");
@@ -69,6 +76,10 @@ class BlockBuilder {
 
   size_t entries() const { return entries_; }
   bool empty() const { return entries() == 0; }
+  // Of its heads, LCPs and counts, in order. A BlockIterator gives the same.
+  uint64_t columns_digest() const {
+    return checksum(columns_.text.view()) + (31 * checksum(columns_.numbers.view()));
+  }
 
   // Appends the stored block, which must not be empty, and starts the next. `seed` goes into the checksum,
   // so that a block can be tied to its place.

@@ -25,6 +25,16 @@ void require(bool holds) {
   return out - ends;
 }
 
+// A string's terminator may be read.
+[[gnu::always_inline]] inline uint64_t take_short_varint(ByteReader& numbers) {
+  if (numbers.done()) return numbers.varint();
+  const auto bytes = text::load_as<uint16_t>(numbers.rest().data());
+  if ((bytes & 0x8080) == 0x8080) return numbers.varint();
+  const uint64_t has_two = bytes >> 7 & 1;  // nothing foretells it
+  numbers.bytes(1 + has_two);
+  return (bytes & 127) | (bytes >> 8 << 7 & computed(-has_two));
+}
+
 }  // namespace
 
 BlockIterator::BlockIterator(std::shared_ptr<const KeyModel> model, Gives gives)
@@ -79,7 +89,7 @@ BlockIterator::Extent BlockIterator::list_rows(size_t base_bytes) {
   const bool has_tails = tails_.has_value();
   uint64_t lcp = 0;
   for (size_t at = 0, start = 0, last_bytes = base_bytes; at < extent.entries; start = ends[at++] + 1) {
-    const uint64_t number = numbers.varint();
+    const uint64_t number = take_short_varint(numbers);
     lcp += (number >> 2) ^ (0 - (number >> 1 & 1));
     require(lcp <= last_bytes);
     bool has_tail = has_tails;

@@ -58,6 +58,13 @@ class BlockIterator {
   size_t entries() const { return entries_; }
   // The sum of the counts of the entries before that number.
   uint64_t keys_before(size_t number) const;
+  // An entry as it is stored, with only what follows the LCP in its head.
+  Entry stored_entry(size_t number) const {
+    return {suffix_of(rows()[number]), rows()[number].lcp, rows()[number].count};
+  }
+  uint64_t columns_digest() const {
+    return checksum({text_.data(), text_.size() - kPaddingBytes}) + (31 * checksum(numbers_));
+  }
 
   // Of the entry. The texts last until the next move. The tail is empty if there is none.
   bool has_tail() const { return rows()[number_].tail != kNoTail; }

@@ -18,6 +18,8 @@
 namespace prefixsort {
 namespace {
 
+constexpr uint64_t kMostKeptBytes = 256 << 10;
+
 // An assignment would keep the memory that a long key or separator took.
 template <typename Value>
 void replace(Value& old, Value value) {
@@ -33,12 +35,36 @@ void IndexedWriter::start_block(std::string_view separator) {
   replace(block_.separator, std::string(separator));
 }
 
-void IndexedWriter::end_block(uint64_t offset, std::string& out) {
-  invariant(block_.keys >= builder_.entries(), "a key occurs at least once");
-  const size_t start = out.size();
-  builder_.finish(out, block_.ordinal);
-  prove(std::string_view(out).substr(start));
-  index_block(offset, out.size() - start, out);
+void IndexedWriter::end_block() {
+  if (builder_.empty()) return;
+  const uint64_t columns_digest = proven_ ? builder_.columns_digest() : 0;
+  builder_.finish(ended_block_, block_.ordinal);
+  decoded_.load(ended_block_, block_.separator);
+  const auto require = [](bool holds) {
+    if (!holds) fail(Fault::kCorrupt, "a packed block does not give its keys back");
+  };
+  require(!proven_ || decoded_.columns_digest() == columns_digest);
+  uint64_t digest = 0;
+  const auto take = [&](const Entry& entry) __attribute__((always_inline)) {
+    block_.keys += entry.count;
+    block_.text_bytes += (entry.key.size() + 1) * entry.count;
+    front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
+    head_.longest_key_bytes = std::max(head_.longest_key_bytes, entry.key.size());
+    if (proven_) return proven_(entry, decoded_);
+    digest = digest_with(entry, digest);
+  };
+  take(Entry(decoded_.entry().key, std::max<size_t>(block_.separator.size(), 1) - 1, decoded_.entry().count));
+  while (decoded_.next()) take(decoded_.entry());
+  require(digest == std::exchange(given_, 0));
+  invariant(block_.keys >= decoded_.entries(), "a key occurs at least once");
+  if (block_.text_bytes > kMostKeptBytes) replace(decoded_, BlockIterator(model_));
+}
+
+void IndexedWriter::store_block(uint64_t offset, std::string& out) {
+  if (ended_block_.empty()) return;
+  index_block(offset, ended_block_.size(), out += ended_block_);
+  if (ended_block_.size() > kMostKeptBytes) replace(ended_block_, {});
+  ended_block_.clear();
 }
 
 void IndexedWriter::add_block(const PackedBlock& block, uint64_t offset, std::string& out) {
@@ -60,17 +86,6 @@ void IndexedWriter::index_block(uint64_t offset, size_t bytes, std::string& out)
   block_.ordinal += std::exchange(block_.keys, 0);
   block_.position += std::exchange(block_.text_bytes, 0);
   if (coded_page_.size() >= (tiny_ ? 40 : 4000)) end_page(offset + block_.bytes, out);
-}
-
-void IndexedWriter::prove(std::string_view block) {
-  constexpr uint64_t kMostKeptBytes = 256 << 10;
-  uint64_t digest = 0;
-  decoded_.load(block, block_.separator);
-  do {
-    digest = digest_with(decoded_.entry(), digest);
-  } while (decoded_.next());
-  if (digest != std::exchange(given_, 0)) fail(Fault::kCorrupt, "a packed block does not give its keys back");
-  if (block_.text_bytes > kMostKeptBytes) replace(decoded_, BlockIterator(model_));
 }
 
 // The top level stays in memory, so it has room for one longest key and a little for each page. A separator
@@ -99,7 +114,8 @@ void IndexedWriter::end_page(uint64_t offset, std::string& out) {
 
 std::string IndexedWriter::finish(uint64_t offset, std::string& out) {
   const size_t start = out.size();
-  if (!builder_.empty()) end_block(offset, out);
+  end_block();
+  store_block(offset, out);
   if (!coded_page_.empty()) end_page(offset + out.size() - start, out);
   head_.text_bytes = block_.position;
   return std::string(bytes_of(head_)) + coded_top_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "format/block_builder.h"
 #include "format/block_index.h"
 #include "format/block_iterator.h"
@@ -21,15 +23,15 @@ class IndexedWriter {
   template <typename Text = std::string_view>
   void add(const Entry& entry, Padded packed_tail = {}) {
     if (builder_.empty()) start_block(entry.key.substr(0, head_.blocks > 0 ? entry.lcp + 1 : 0));
-    block_.keys += entry.count;
-    block_.text_bytes += (entry.key.size() + 1) * entry.count;
-    front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
-    head_.longest_key_bytes = std::max(head_.longest_key_bytes, entry.key.size());
-    given_ = digest_with(entry, given_);
+    if (!proven_) given_ = digest_with(entry, given_);
     builder_.add<Text>(entry, packed_tail);
   }
-  void end_block(uint64_t offset, std::string& out);
-  // In place of those two. Whoever packed the block sees to its proof.
+  // See KeyFileWriter.
+  void show_proven(std::function<void(const Entry&, BlockIterator&)> proven) { proven_ = std::move(proven); }
+  // Packs and proves the block, if it has an entry. `store_block` must follow.
+  void end_block();
+  void store_block(uint64_t offset, std::string& out);
+  // In place of all those. Whoever packed the block sees to its proof.
   void add_block(const PackedBlock& block, uint64_t offset, std::string& out);
   // Returns the top level.
   std::string finish(uint64_t offset, std::string& out);
@@ -42,7 +44,6 @@ class IndexedWriter {
   static uint64_t digest_with(const Entry& entry, uint64_t digest) {
     return (31 * digest) + (checksum(entry.key) * ((2 * entry.count) + 1));
   }
-  void prove(std::string_view block);
   void start_block(std::string_view separator);
   void index_block(uint64_t offset, size_t bytes, std::string& out);
   void start_page(std::string_view separator);
@@ -50,6 +51,8 @@ class IndexedWriter {
 
   std::shared_ptr<const KeyModel> model_;
   BlockBuilder builder_;
+  std::string ended_block_;
+  std::function<void(const Entry&, BlockIterator&)> proven_;
   BlockIterator decoded_{model_};
   uint64_t given_ = 0;  // the digest of the block's entries, in order
   bool tiny_;

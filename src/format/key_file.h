@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -61,6 +62,12 @@ class KeyFileWriter {
     block_.add<Text>(entry);
     if (block_.is_full()) end_block();
   }
+  // Has each entry shown again as it is decoded from its packed block, which also gives its packed tail. The
+  // writer then proves only the heads, LCPs and counts by itself, and leaves the keys' digest to the caller.
+  // `add` then takes a head for the key, if it comes with its packed tail.
+  void show_proven(std::function<void(const Entry&, BlockIterator&)> proven);
+  // So that all entries so far are proven.
+  void end_block();
   // In place of `add`, for version 5: a block that the file's model has packed, finished with its first
   // ordinal. It is not decoded again. Returns its offset.
   uint64_t add_block(const PackedBlock& block);
@@ -75,7 +82,6 @@ class KeyFileWriter {
   template <typename Text>
   void add_indexed(const Entry& entry, Padded packed_tail);
   void start_block(const Entry& first);
-  void end_block();
 
   bool is_indexed_;
   BlockEncoder block_;

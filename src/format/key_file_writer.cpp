@@ -145,10 +145,8 @@ KeyFileWriter::~KeyFileWriter() = default;
 template <typename Text>
 void KeyFileWriter::add_indexed(const Entry& entry, Padded packed_tail) {
   IndexedWriter& keys = *state_->indexed;
-  if (keys.ends_block_before(entry)) [[unlikely]] {
-    keys.end_block(state_->offset(), state_->pending);
-    state_->write_if_due();
-  }
+  if (keys.ends_block_before(entry)) [[unlikely]]
+    end_block();
   keys.add<Text>(entry, packed_tail);
 }
 template void KeyFileWriter::add_indexed<std::string_view>(const Entry&, Padded);
@@ -167,7 +165,16 @@ void KeyFileWriter::start_block(const Entry& first) {
   if (state_->options.signpost_bytes > 0) state_->signposts.add(state_->lists[kBlockList].slots, first);
 }
 
-void KeyFileWriter::end_block() { state_->add_block(block_); }
+void KeyFileWriter::show_proven(std::function<void(const Entry&, BlockIterator&)> proven) {
+  state_->indexed->show_proven(std::move(proven));
+}
+
+void KeyFileWriter::end_block() {
+  if (!is_indexed_) return state_->add_block(block_);
+  state_->indexed->end_block();  // whoever is shown its entries may add records meanwhile
+  state_->indexed->store_block(state_->offset(), state_->pending);
+  state_->write_if_due();
+}
 
 void KeyFileWriter::add_record(Section section, std::string_view record) {
   state_->add_record(list_of(section), record);

@@ -10,6 +10,7 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kAskPacketBytes = 64 << 10;
+constexpr size_t kMostKeptTailBytes = 1 << 10;  // a merge holds one of each slice
 
 // What one round added to some of the heads.
 class GrowthReader {
@@ -62,24 +63,44 @@ void OwnerSlice::take_blocks(PacketReader& blocks, std::string_view lower_bound)
     if (keeps_tails) keep_tail(keys.packed_tail());
   }
   keys_.seal();
-  packed_tails_.seal();
+  tails_.seal();
 }
 
-void OwnerSlice::take_block_heads(PacketReader& blocks, std::string_view lower_bound) {
+bool OwnerSlice::take_block_heads(PacketReader& blocks, std::string_view lower_bound, bool with_tails) {
   BlockIterator heads = iterator_for(blocks, BlockIterator::Gives::kHeads);
+  size_t last_bytes = SIZE_MAX;
+  bool last_has_tail = false;
   for (uint64_t index = 0; heads.load_next(blocks.next_block(), lower_bound);) {
     uint32_t tails = 0;
     do {
       const Entry& head = heads.entry();
-      KeyRecord{head.lcp, HeadTag{index++, !heads.has_tail()}.to_count(), head.key.substr(head.lcp)}
-          .write<Padded>(heads_);
-      counts_.add_number((2 * head.count) + (heads.has_tail() ? 1 : 0));
-      tails += heads.has_tail() ? 1 : 0;
+      const bool has_tail = heads.has_tail();
+      KeyRecord{head.lcp, HeadTag{index++, !has_tail}.to_count(), head.key.substr(head.lcp)}.write<Padded>(
+          heads_);
+      tails += has_tail ? 1 : 0;
+      if (!with_tails) {
+        counts_.add_number((2 * head.count) + (has_tail ? 1 : 0));
+        continue;
+      }
+      // A head is out of order beside a line that starts with it, but was stored as text.
+      if (has_tail != last_has_tail && head.lcp == (has_tail ? head.key.size() : last_bytes)) return false;
+      last_has_tail = has_tail;
+      last_bytes = head.key.size();
+      TailRecord{head.count, heads.packed_tail()}.write(tails_);
     } while (heads.next());
     if (tails > 0) column_sizes_.push_back(tails);
   }
-  heads_.seal();
-  counts_.seal();
+  for (SpillBuffer* records : {&heads_, &counts_, &tails_}) records->seal();
+  block_model_ = &blocks.model();
+  return true;
+}
+
+bool OwnerSlice::take_heads_and_tails(PacketReader blocks, std::string_view lower_bound) {
+  if (blocks.has_tail_code() && blocks.has_blocks() && take_block_heads(blocks, lower_bound, true))
+    return true;
+  heads_.clear();
+  tails_.clear();
+  return false;
 }
 
 // A tail comes whole, so what its head has grown by is not needed.
@@ -90,39 +111,23 @@ void OwnerSlice::take_block_tails(PacketReader& columns) {
   auto column_size = column_sizes_.begin();
   size_t row = 0;
   size_t rows = 0;
-  ByteBuffer key;
-  ByteBuffer last_key;
   ByteBuffer tail;
-  SpillBuffer::Reader counts(counts_);
-  for (KeyRecordCursor heads(heads_); heads.next() && counts.more(); std::swap(key, last_key)) {
-    const Padded head(heads.entry().key);
+  for (SpillBuffer::Reader counts(counts_); counts.more(); tail.clear()) {
     const uint64_t number = counts.fields().varint();
     const bool has_tail = number % 2 == 1;
     if (has_tail && row == rows) {
       row = 0;
       tails.open(with_padding(columns.next_block().value_or(""), column), rows = *column_size++);
     }
-    key.clear();
-    tail.clear();
-    if (has_tail) {
-      tails.unpack(row, head, key);
-      tails.get(row++, tail);
-    } else {
-      copy_text(head, key.extend(head.size()));
-    }
-    size_t lcp = heads.entry().lcp;
-    if (lcp == head.size()) lcp = common_prefix(last_key.view(), key.view(), lcp);
-    KeyRecord{lcp, checked(number / 2), key.view().substr(lcp)}.write<Padded>(keys_);
-    if (keeps_tails_) keep_tail(Padded(tail.view()));
+    if (has_tail) tails.get(row++, tail);
+    TailRecord{number / 2, Padded(tail.view())}.write(tails_);
   }
-  keys_.seal();
-  packed_tails_.seal();
-  heads_.clear();
+  tails_.seal();
   growth_.clear();
 }
 
 void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
-  if (heads.has_blocks()) return take_block_heads(heads, lower_bound);
+  if (heads.has_blocks()) return static_cast<void>(take_block_heads(heads, lower_bound, false));
   for (uint64_t index = 0; heads.next(); ++index) {
     const KeyRecord record{heads.number(), HeadTag{index, heads.flag()}.to_count(), heads.text()};
     if (index == 0) {
@@ -145,9 +150,9 @@ void OwnerSlice::keys_as_heads() {
 
 bool OwnerSlice::end_round() {
   unsettled_.seal();
-  if (!std::exchange(any_tied_, false)) {
+  if (const bool any_tied = std::exchange(any_tied_, false); !any_tied || !incomplete()) {
     reopen(nullptr);
-    return false;
+    return any_tied;
   }
   PacketWriter out(asks_, kAskPacketBytes, Codec::kBalanced, nullptr);
   uint64_t next_index = 0;
@@ -174,6 +179,26 @@ void OwnerSlice::reopen(PacketReader* growth) {
   KeyRecordCursor heads(open_heads());
   std::string suffix;
   std::string last_growth;
+  SpillBuffer::Reader tails(tails_);
+  uint64_t tails_read = 0;
+  ByteBuffer key;
+  const auto grow = [&](HeadTag& tag) -> std::string_view {
+    if (growth == nullptr) {
+      while (tails_read++ < tag.index) TailRecord::read(tails);
+      key.clear();
+      block_model_->codes().tails->unpack(Padded(heads.entry().key), TailRecord::read(tails).packed, key);
+      tag.whole = true;
+      return key.view().substr(heads.entry().key.size());
+    }
+    growth->expect_next();
+    const std::string_view text = growth->text();
+    if (text.empty() && !growth->flag()) fail(Fault::kCorrupt, "an origin did not extend a tied head");
+    tag.whole = growth->flag();
+    // Two records, so that a reader sees the next tag without loading a long text.
+    growth_.back().add_number(tag.to_count());
+    growth_.back().add_text(text);
+    return text;
+  };
   for (SpillBuffer::Reader verdicts(unsettled_); verdicts.more();) {
     const uint64_t verdict = verdicts.fields().varint();
     uint32_t lcp = UINT32_MAX;
@@ -184,19 +209,13 @@ void OwnerSlice::reopen(PacketReader* growth) {
       tag = HeadTag::of(heads.entry().count);
     }
     suffix = heads.entry().key.substr(lcp);
-    if ((verdict & 1) != 0 && growth != nullptr) {
-      growth->expect_next();
-      const std::string_view text = growth->text();
-      if (text.empty() && !growth->flag()) fail(Fault::kCorrupt, "an origin did not extend a tied head");
-      tag.whole = growth->flag();
-      // Two records, so that a reader sees the next tag without loading a long text.
-      growth_.back().add_number(tag.to_count());
-      growth_.back().add_text(text);
+    if ((verdict & 1) != 0) {
+      const std::string_view text = grow(tag);
       // Growth changes an LCP within a slice only between equal heads, which both grow until they differ.
       const size_t shared = suffix.empty() ? common_prefix(last_growth, text) : 0;
       lcp += shared;
       suffix += text.substr(shared);
-      if (!counts_.empty()) last_growth = text;
+      if (block_model_ != nullptr) last_growth = text;
     }
     KeyRecord{lcp, tag.to_count(), suffix}.write(still_open);
   }
@@ -207,8 +226,7 @@ void OwnerSlice::reopen(PacketReader* growth) {
 }
 
 void OwnerSlice::keep_tail(Padded tail) {
-  constexpr size_t kMostKeptBytes = 1 << 10;  // a merge holds one of each slice
-  packed_tails_.add_text(tail.size() <= kMostKeptBytes ? tail : Padded());
+  TailRecord{0, tail.size() <= kMostKeptTailBytes ? tail : Padded()}.write(tails_);
 }
 
 Padded OwnerSlice::complete(KeyBuffer& key, PacketReader& record) {
@@ -218,7 +236,7 @@ Padded OwnerSlice::complete(KeyBuffer& key, PacketReader& record) {
 }
 
 void OwnerSlice::take_tails(PacketReader tails) {
-  if (!counts_.empty()) return take_block_tails(tails);
+  if (block_model_ != nullptr) return take_block_tails(tails);
   const bool has_tail_code = tails.has_tail_code();
   KeyBuffer key;
   std::vector<GrowthReader> rounds(growth_.begin(), growth_.end());
@@ -232,7 +250,7 @@ void OwnerSlice::take_tails(PacketReader tails) {
     if (has_tail_code) {
       key.advance(head.lcp, Padded(head.suffix));
       key.advance(key.view().size(), growth);
-      if (tag.whole && keeps_tails_) packed_tails_.add_text({});
+      if (tag.whole && keeps_tails_) keep_tail({});
       const Padded whole = tag.whole ? key.view() : complete(key, tails);
       KeyRecord{head.lcp, read_count(tails), whole.from(head.lcp)}.write<Padded>(keys_);
       continue;
@@ -245,7 +263,7 @@ void OwnerSlice::take_tails(PacketReader tails) {
     if (!tag.whole) copy_text(Padded(tail), out + growth.size());
   }
   keys_.seal();
-  packed_tails_.seal();
+  tails_.seal();
   heads_.clear();
   growth_.clear();
 }
@@ -264,7 +282,7 @@ void OwnerSlice::take_whole(PacketReader&& keys, std::string_view lower_bound) {
   if (keys.next()) write_first(read(), lower_bound, keys_);
   while (keys.next()) read().write<Padded>(keys_);
   keys_.seal();
-  packed_tails_.seal();
+  tails_.seal();
 }
 
 }  // namespace prefixsort

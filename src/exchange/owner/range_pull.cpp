@@ -14,8 +14,10 @@ RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing
       borrow_(std::move(borrow)),
       packing_(std::move(packing)),
       positions_(sources) {
-  for (size_t position = 0; position < sources; ++position)
-    slices_.emplace_back(scratch_, !packing_.fast_network);
+  for (size_t position = 0; position < sources; ++position) {
+    slices_.emplace_back(scratch_, true);
+    replies_.emplace_back(scratch_);
+  }
   std::iota(positions_.begin(), positions_.end(), 0);
 }
 
@@ -24,32 +26,61 @@ void RangePull::settle_order(const Bounds& bounds) {
   heads.take = [&](size_t at, const SpillBuffer& reply) {
     slices_[at].take_heads({reply, packing_.model.get()}, bounds.from);
   };
-  heads.take_whole = [&](size_t at, const SpillBuffer& reply) {
-    slices_[at].take_whole({reply, packing_.model.get()}, bounds.from);
+  heads.take_whole = [&](size_t at, SpillBuffer& reply) {
+    replies_[at] = std::move(reply);
     ++whole_slices_;
   };
-  heads.expect_keys = [&](uint64_t packed_bytes) {
-    // Keys unpack to about four times their size, and other ranges go on arriving meanwhile.
-    if (borrow_ && std::cmp_greater(8 * packed_bytes, scratch_.budget().free_bytes.load()))
-      scratch_.add_loan(borrow_());
-  };
   run_step(channel_, scratch_, heads);
+  lower_bound_ = bounds.from;
+  if (whole_slices_ == slices_.size() && can_merge_blocks()) return;
+  for (size_t at = 0; !replies_.empty(); replies_.pop_front(), ++at) {
+    const SpillBuffer& reply = replies_.front();
+    if (!reply.empty() && !slices_[at].take_heads_and_tails({reply, packing_.model.get()}, bounds.from))
+      slices_[at].take_whole({reply, packing_.model.get()}, bounds.from);
+  }
   std::erase_if(positions_, [&](size_t at) { return !slices_[at].incomplete(); });
-  if (positions_.empty()) return;
+  if (std::ranges::none_of(slices_, &OwnerSlice::has_heads)) return;
   for (OwnerSlice& slice : slices_) slice.keys_as_heads();
-  for (;;) {
+  for (bool any_tied = true; std::exchange(any_tied, false);) {
     merge_open_heads();
     SliceStep more{.step = pb::SliceRequest::MORE};
     for (const size_t at : heads.positions) {
-      if (slices_[at].end_round()) more.positions.push_back(at);
+      if (!slices_[at].end_round()) continue;
+      any_tied = true;
+      if (slices_[at].incomplete()) more.positions.push_back(at);
     }
-    if (more.positions.empty()) return;
+    if (more.positions.empty()) continue;
+    ++tie_rounds_;
     more.asks = [&](size_t at) -> const SpillBuffer& { return slices_[at].asks(); };
     more.take = [&](size_t at, const SpillBuffer& reply) {
       slices_[at].take_growth({reply, packing_.model.get()});
     };
     run_step(channel_, scratch_, more);
   }
+}
+
+// Whether the slices can stay packed, each but for one block. If memory is short either way, it borrows some.
+bool RangePull::can_merge_blocks() {
+  constexpr uint64_t kMostTextBytes = 128 << 10;  // only a long key makes a block longer
+  bool are_blocks = !packing_.has_tail_code();
+  uint64_t packed_bytes = 0;
+  uint64_t needed_bytes = 0;
+  for (const SpillBuffer& reply : replies_) {
+    for (SpillBuffer::Reader packets(reply); packets.more();) packed_bytes += packets.fields().sized().size();
+    PacketReader blocks(reply, nullptr);
+    are_blocks = are_blocks && (reply.empty() || blocks.has_blocks());
+    uint64_t text_bytes = 0;
+    for (std::optional<std::string_view> block; are_blocks && (block = blocks.next_block());)
+      text_bytes = std::max(text_bytes, lower_bound_.size() + text_bytes_of_block(*block));
+    are_blocks = are_blocks && text_bytes <= kMostTextBytes;
+    needed_bytes += (2 * text_bytes) + reply.oversized_bytes();
+  }
+  if (are_blocks && needed_bytes <= scratch_.budget().merge_bytes) return true;
+  // Keys unpack to about four times their size, and other ranges go on arriving meanwhile.
+  if (!borrow_ || std::cmp_less_equal(8 * packed_bytes, scratch_.budget().free_bytes.load())) return false;
+  const MemoryLoan loan = borrow_();
+  scratch_.add_loan(loan);
+  return are_blocks && needed_bytes <= loan.bytes;
 }
 
 // A head that is not a whole key is tied if it equals the head before it or is a prefix of the one after.
@@ -80,21 +111,21 @@ void RangePull::merge_open_heads() {
 }
 
 void RangePull::merge(SegmentWriter& out) {
-  if (packing_.has_tail_code() && !packing_.fast_network && packing_.model->id() == out.model_id()) {
-    for (const OwnerSlice& slice : slices_) out.take_over_tails(slice.packed_tails());
+  if (packing_.has_tail_code()) {
+    for (const OwnerSlice& slice : slices_) out.take_over_tails(slice.tails(), *packing_.model);
   }
-  if (positions_.empty()) {
-    std::vector<const SpillBuffer*> keys;
-    for (const OwnerSlice& slice : slices_) keys.push_back(&slice.keys());
-    SpillMerge(keys, scratch_).write_to(out);
-    return;
+  if (orders_.empty()) {
+    std::vector<const SpillBuffer*> inputs;
+    for (size_t at = 0; at < slices_.size(); ++at)
+      inputs.push_back(replies_.empty() ? &slices_[at].keys() : &replies_[at]);
+    SpillMerge::Blocks blocks{BlockIterator(packing_.model), lower_bound_};
+    return SpillMerge(inputs, scratch_, replies_.empty() ? nullptr : &blocks).write_to(out);
   }
-  run_step(channel_, scratch_,
-           {.step = pb::SliceRequest::TAILS,
-            .positions = positions_,
-            .take = [&](size_t at, const SpillBuffer& reply) {
-              slices_[at].take_tails({reply, packing_.model.get()});
-            }});
+  SliceStep tails{.step = pb::SliceRequest::TAILS, .positions = positions_};
+  tails.take = [&](size_t at, const SpillBuffer& reply) {
+    slices_[at].take_tails({reply, packing_.model.get()});
+  };
+  if (!positions_.empty()) run_step(channel_, scratch_, tails);
   std::vector<SuffixRecordCursor> keys;
   for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
   std::vector<SpillBuffer::Reader> rounds(orders_.begin(), orders_.end());

@@ -20,14 +20,15 @@ class RangePull {
   RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
             std::function<MemoryLoan()> borrow = {});
 
-  // Fetches heads, and more of the tied ones, until the order is final.
+  // Fetches heads, and more of the tied ones, until the order is final. `bounds` must outlive this.
   void settle_order(const Bounds& bounds);
-  unsigned tie_rounds() const { return orders_.empty() ? 0 : static_cast<unsigned>(orders_.size()) - 1; }
+  unsigned tie_rounds() const { return tie_rounds_; }
   size_t whole_slices() const { return whole_slices_; }
   // Fetches the tails, and hands over the keys in the settled order.
   void merge(SegmentWriter& out);
 
  private:
+  bool can_merge_blocks();
   void merge_open_heads();
 
   SliceChannel& channel_;
@@ -37,6 +38,9 @@ class RangePull {
   std::deque<OwnerSlice> slices_;
   std::vector<size_t> positions_;  // of the slices whose origins have more to send
   size_t whole_slices_ = 0;
+  std::deque<SpillBuffer> replies_;  // by position, of slices that came whole and are still packed
+  std::string_view lower_bound_;
+  unsigned tie_rounds_ = 0;
   // For each round, for each head that was open, in order: its slice, and whether the next round decides.
   std::deque<SpillBuffer> orders_;
 };

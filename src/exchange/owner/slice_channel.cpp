@@ -40,20 +40,19 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
   }
   const auto take = [&](size_t position) {
     const auto ended = open.extract(position);
-    const Conversation& conversation = ended.mapped();
-    const auto& taker = conversation.whole ? step.take_whole : step.take;
-    if (!taker) fail(Fault::kCorrupt, "an origin's reply is not of the form that was asked for");
-    taker(position, conversation.reply);
+    Conversation& conversation = ended.mapped();
+    if (conversation.whole ? !step.take_whole : !step.take)
+      fail(Fault::kCorrupt, "an origin's reply is not of the form that was asked for");
+    conversation.whole ? step.take_whole(position, conversation.reply)
+                       : step.take(position, conversation.reply);
   };
   uint64_t received_bytes = 0;
-  bool all_whole = true;
   for (size_t left = open.size(); left > 0;) {
     const auto [position, reply] = channel.next();
     Conversation& conversation = open.at(position);
     if (!reply.packet().empty()) conversation.reply.add_text(reply.packet());
     conversation.reply.seal();
     conversation.whole = reply.whole();
-    all_whole = all_whole && reply.whole();
     received_bytes += reply.packet().size();
     if (conversation.asks || reply.more()) {
       channel.start(position, next_request(conversation, pb::SliceRequest::NEXT_PACKET), counter);
@@ -62,7 +61,6 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     }
   }
   channel.begin_merging();
-  if (all_whole && step.expect_keys) step.expect_keys(received_bytes);
   while (!open.empty()) take(open.begin()->first);
 }
 

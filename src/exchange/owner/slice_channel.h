@@ -32,10 +32,8 @@ struct SliceStep {
   std::vector<size_t> positions;
   std::function<const SpillBuffer&(size_t)> asks;        // packets, for MORE
   std::function<void(size_t, const SpillBuffer&)> take;  // gets each origin's reply, once it is all there
-  std::function<void(size_t, const SpillBuffer&)>
-      take_whole;  // in its place, if HEADS is answered with whole keys
-  // If it is all whole keys: called with the replies' packed bytes, before the bulk of them is taken.
-  std::function<void(uint64_t)> expect_keys;
+  // In its place, if HEADS is answered with whole keys. It may keep the reply.
+  std::function<void(size_t, SpillBuffer&)> take_whole;
 };
 
 // The step alone decides the counter: tails, and the whole keys of a range whose order is stored, are

@@ -15,6 +15,7 @@
 #include "base/byte_buffer.h"
 #include "base/cpu.h"
 #include "exchange/owner/segment_writer.h"
+#include "exchange/packets.h"
 
 namespace prefixsort {
 namespace {
@@ -54,13 +55,16 @@ constexpr uint32_t kPositionFollows = UINT32_MAX;
 struct Input {
   const SpillBuffer* keys = nullptr;
   uint32_t position = kPositionFollows;
+  SpillMerge::Blocks* blocks = nullptr;
+
+  size_t oversized_bytes() const { return blocks != nullptr ? 0 : keys->oversized_bytes(); }
 };
 
 // As many of the first inputs as fit, but two at least.
 size_t fan_in(std::span<const Input> inputs, uint64_t budget_bytes) {
   uint64_t bytes = 0;
   for (size_t count = 0; count < inputs.size(); ++count) {
-    bytes += inputs[count].keys->oversized_bytes();
+    bytes += inputs[count].oversized_bytes();
     if ((bytes > budget_bytes && count >= 2) || count == kMostInputs) return count;
   }
   return inputs.size();
@@ -74,11 +78,13 @@ class SpillMerge::Tree {
     // Each group would hold two more copies of a long key.
     const bool in_groups =
         inputs.size() > kMostUngroupedInputs &&
-        std::ranges::none_of(inputs, [](Input input) { return input.keys->oversized_bytes() > 0; });
+        std::ranges::none_of(inputs, [](Input input) { return input.oversized_bytes() > 0; });
     for (size_t at = 0; at < inputs.size(); at += in_groups ? kGroupInputs : 1) {
       if (in_groups) {
         groups_.push_back(
             std::make_unique<Group>(Tree(inputs.subspan(at, std::min(kGroupInputs, inputs.size() - at)))));
+      } else if (inputs[at].blocks != nullptr) {
+        packed_.emplace_back(new Packed{{*inputs[at].keys, nullptr}, *inputs[at].blocks});
       } else {
         readers_.emplace_back(*inputs[at].keys);
       }
@@ -136,6 +142,11 @@ class SpillMerge::Tree {
 
  private:
   struct Group;
+  struct Packed {
+    PacketReader packets;
+    Blocks& blocks;
+    ByteBuffer records{0};  // of one block
+  };
   // An input's current record, in half a cache line.
   struct alignas(32) Front {
     const char* suffix = nullptr;
@@ -148,6 +159,23 @@ class SpillMerge::Tree {
   };
 
   std::string_view next_chunk(size_t input);
+
+  // A block's first key may be stored with less than its LCP.
+  [[gnu::always_inline]] static std::string_view unpack_block(Packed& input, Padded last_key) {
+    const std::optional<std::string_view> block = input.packets.next_block();
+    if (!block) return {};
+    BlockIterator& keys = input.blocks.keys;
+    keys.load(*block, input.records.empty() ? input.blocks.lower_bound : last_key);
+    input.records.clear();
+    const auto add = [&](const Entry& entry) __attribute__((always_inline)) {
+      copy_text(Padded(entry.key),
+                KeyRecord::write_blank(entry.lcp, entry.count, entry.key.size(), input.records));
+    };
+    const uint32_t lcp = common_prefix(last_key, Padded(keys.entry().key));
+    add({keys.entry().key.substr(lcp), lcp, keys.entry().count});
+    for (size_t number = 1; number < keys.entries(); ++number) add(keys.stored_entry(number));
+    return input.records.view();
+  }
 
   // Of the winner, with the last output.
   [[gnu::always_inline]] size_t next_lcp() const {
@@ -236,7 +264,8 @@ class SpillMerge::Tree {
   }
 
   std::vector<SpillBuffer::Reader> readers_;
-  std::vector<std::unique_ptr<Group>> groups_;  // in their place
+  std::vector<std::unique_ptr<Packed>> packed_;  // in their place
+  std::vector<std::unique_ptr<Group>> groups_;   // likewise
   size_t trailer_bytes_ = 0;
   std::vector<Front> fronts_;
   std::vector<uint32_t> positions_;  // of those
@@ -252,6 +281,7 @@ struct SpillMerge::Tree::Group {
 
 // Whole records, or nothing at the input's end.
 std::string_view SpillMerge::Tree::next_chunk(size_t input) {
+  if (!packed_.empty()) return run_fastest<unpack_block>(*packed_[input], key_.view());
   if (groups_.empty())
     return readers_[input].more() ? std::exchange(readers_[input].fields(), {}).rest() : "";
   Group& group = *groups_[input];
@@ -264,10 +294,10 @@ std::string_view SpillMerge::Tree::next_chunk(size_t input) {
   return group.batch.view();
 }
 
-SpillMerge::SpillMerge(const std::vector<const SpillBuffer*>& buffers, Scratch& scratch) {
+SpillMerge::SpillMerge(const std::vector<const SpillBuffer*>& buffers, Scratch& scratch, Blocks* blocks) {
   std::vector<Input> inputs;
   for (uint32_t position = 0; position < buffers.size(); ++position) {
-    if (!buffers[position]->empty()) inputs.push_back({buffers[position], position});
+    if (!buffers[position]->empty()) inputs.push_back({buffers[position], position, blocks});
   }
   const uint64_t budget_bytes = scratch.budget().merge_bytes;
   for (; fan_in(inputs, budget_bytes) < inputs.size(); ++earlier_passes_) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "exchange/key_record.h"
+#include "format/block_iterator.h"
 
 namespace prefixsort {
 
@@ -15,7 +16,12 @@ class SegmentWriter;
 // earlier passes.
 class SpillMerge {
  public:
-  SpillMerge(const std::vector<const SpillBuffer*>& buffers, Scratch& scratch);
+  // With this, the buffers hold packets of blocks (packets.h), each of which is unpacked when its turn comes.
+  struct Blocks {
+    BlockIterator keys;
+    std::string_view lower_bound;
+  };
+  SpillMerge(const std::vector<const SpillBuffer*>& buffers, Scratch& scratch, Blocks* blocks = nullptr);
   ~SpillMerge();
 
   bool next();

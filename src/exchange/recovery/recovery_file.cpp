@@ -36,8 +36,9 @@ void extract_recovery(const KeyFile& segment, const Ids& covers, bool with_order
   uint64_t keys = 0;
   for (KeyFileCursor cursor(segment); cursor.next(); ++keys) {
     if (keys % 4096 == 0) check();
-    for (const uint32_t position : order.next()) recovery.note_source(position);
-    recovery.add(cursor.entry());
+    const bool is_covered =
+        std::ranges::any_of(order.next(), [&](uint32_t at) { return recovery.covers(at); });
+    is_covered ? recovery.add(cursor.entry()) : recovery.pass(cursor.entry());
   }
   for (uint64_t record = 0; with_order && record < segment.records(Section::kOrder); ++record) {
     recovery.add_order_record(segment.record(Section::kOrder, record));

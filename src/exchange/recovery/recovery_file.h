@@ -21,12 +21,11 @@ class RecoveryWriter {
   RecoveryWriter(File file, const Ids& source_set, const Ids& covers, std::shared_ptr<const KeyModel> model,
                  Codec codec = Codec::kSmall);
 
-  // Takes every key of the range, each after its sources.
-  [[gnu::always_inline]] void note_source(uint32_t position) { is_covered_ |= covered_.at(position); }
-  [[gnu::always_inline]] void add(const Entry& entry, Padded packed_tail = {}) {
-    lcp_ = std::min(lcp_, entry.lcp);
-    if (std::exchange(is_covered_, false))
-      file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count}, packed_tail);
+  bool covers(uint32_t position) const { return covered_.at(position); }
+  // Every key of the range is either added, if a covered source has it, or passed.
+  void pass(const Entry& entry) { lcp_ = std::min(lcp_, entry.lcp); }
+  void add(const Entry& entry, Padded packed_tail = {}) {
+    file_.add({entry.key, std::min(std::exchange(lcp_, UINT32_MAX), entry.lcp), entry.count}, packed_tail);
   }
   void add_order_record(std::string_view record) { file_.add_record(Section::kOrder, record); }
   void finish(const pb::SegmentMetadata& segment);
@@ -35,8 +34,7 @@ class RecoveryWriter {
   KeyFileWriter file_;
   pb::IdSet covers_;
   std::vector<bool> covered_;
-  bool is_covered_ = false;  // the next key
-  uint32_t lcp_ = 0;         // with the last key written
+  uint32_t lcp_ = 0;  // with the last key written
 };
 
 // Writes a recovery file from a finished segment, or without the order a parcel of one. `check` is called
