@@ -7,8 +7,6 @@
 
 namespace prefixsort {
 
-enum class Fallback { kChain, kZstd, kNone };
-
 // What a job's keys look like, learnt once from a sample and shared by all nodes, so that even small
 // blocks pack well. Immutable and thread-safe.
 class TextModel {
@@ -23,7 +21,6 @@ class TextModel {
   explicit TextModel(std::string_view stored);
   ~TextModel();
 
-  static Fallback fallback() { return Fallback::kChain; }
   uint64_t usual_thousandths() const;  // of its size, that text like the sample packs to
 
   struct Tables;

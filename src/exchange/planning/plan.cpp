@@ -25,11 +25,6 @@ pb::Bounds Bounds::to_message() const {
 
 bool Packing::has_tail_code() const { return model->codes().tails.has_value(); }
 
-Fallback Packing::fallback() const {
-  if (has_tail_code()) return Fallback::kNone;
-  return model->codes().words ? model->codes().words->fallback() : Fallback::kZstd;
-}
-
 Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secret(message.secret()) {
   packing.fast_network = message.optimize_cpu();
   packing.whole_keys = message.models().whole_keys();

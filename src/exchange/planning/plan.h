@@ -7,7 +7,6 @@
 #include "exchange/planning/key_list.h"
 #include "format/codec.h"
 #include "format/key_model.h"
-#include "format/text_model.h"
 #include "protocol/messages.pb.h"
 
 namespace prefixsort {
@@ -36,7 +35,6 @@ struct Packing {
   bool has_tail_code() const;
   // Whether slices that can pay for it travel as the blocks of a packed run.
   bool sends_blocks() const { return !fast_network && (whole_keys || (long_heads && has_tail_code())); }
-  Fallback fallback() const;
 };
 
 // What origins and owners must agree on.
