@@ -1,9 +1,10 @@
 #include "s3/object_checksums.h"
 
+#include <libdeflate.h>
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include <boost/crc.hpp>
+#include <array>
 #include <utility>
 
 #include "base/base64.h"
@@ -13,8 +14,32 @@
 namespace prefixsort {
 namespace {
 
-using Crc32c = boost::crc_optimal<32, 0x1edc6f41, UINT32_MAX, UINT32_MAX, true, true>;
-using Crc64Nvme = boost::crc_optimal<64, 0xad93d23594c93659, UINT64_MAX, UINT64_MAX, true, true>;
+// A reflected CRC, sixteen bytes at a step. Boost's takes one, and is slower than MD5.
+template <uint64_t kPolynomial, size_t kBits>
+uint64_t extend_crc(uint64_t crc, const void* data, size_t size) {
+  constexpr size_t kStep = 16;
+  constexpr uint64_t kOnes = UINT64_MAX >> (64 - kBits);
+  static const auto tables = [] {
+    std::array<std::array<uint64_t, 256>, kStep> made{};  // by how many bytes follow
+    for (size_t byte = 0; byte < 256; ++byte) {
+      uint64_t value = byte;
+      for (auto& table : made) {
+        for (int bit = 0; bit < 8; ++bit) value = (value >> 1) ^ (kPolynomial * (value & 1));
+        table[byte] = value;
+      }
+    }
+    return made;
+  }();
+  const auto* bytes = static_cast<const uint8_t*>(data);
+  for (crc ^= kOnes; size >= kStep; size -= kStep, bytes += kStep) {
+    const uint64_t before = std::exchange(crc, 0);
+#pragma unroll
+    for (size_t at = 0; at < kStep; ++at)
+      crc ^= tables[kStep - 1 - at][bytes[at] ^ (at < 8 ? static_cast<uint8_t>(before >> (8 * at)) : 0)];
+  }
+  for (; size > 0; --size) crc = (crc >> 8) ^ tables[0][static_cast<uint8_t>(crc) ^ *bytes++];
+  return crc ^ kOnes;
+}
 
 std::string big_endian(uint64_t value, size_t bits = 64) {
   std::string bytes;
@@ -26,11 +51,11 @@ std::string big_endian(XXH128_hash_t value) { return big_endian(value.high64) + 
 
 }  // namespace
 
-template <typename Crc>
-ObjectChecksums::Hash ObjectChecksums::start_crc() {
-  const auto crc = std::make_shared<Crc>();
-  return {[crc](std::string_view bytes) { crc->process_bytes(bytes.data(), bytes.size()); },
-          [crc] { return big_endian(crc->checksum(), Crc::bit_count); }};
+ObjectChecksums::Hash ObjectChecksums::start_crc(auto extend, size_t bits) {
+  const auto crc = std::make_shared<uint64_t>();
+  return {
+      [=](std::string_view bytes) { *crc = bytes.empty() ? *crc : extend(*crc, bytes.data(), bytes.size()); },
+      [=] { return big_endian(*crc, bits); }};
 }
 
 template <typename State>
@@ -42,9 +67,9 @@ ObjectChecksums::Hash ObjectChecksums::start_xxhash(auto reset, auto update, aut
 }
 
 ObjectChecksums::Hash ObjectChecksums::start_hash(const std::string& name) {
-  if (name == "crc32") return start_crc<boost::crc_32_type>();
-  if (name == "crc32c") return start_crc<Crc32c>();
-  if (name == "crc64nvme") return start_crc<Crc64Nvme>();
+  if (name == "crc32") return start_crc(libdeflate_crc32, 32);
+  if (name == "crc32c") return start_crc(extend_crc<0x82f63b78, 32>, 32);
+  if (name == "crc64nvme") return start_crc(extend_crc<0x9a6c9329ac4bc9b5, 64>, 64);
   if (name == "xxhash64") return start_xxhash<XXH64_state_t>(XXH64_reset, XXH64_update, XXH64_digest);
   if (name == "xxhash3")
     return start_xxhash<XXH3_state_t>(XXH3_64bits_reset_withSeed, XXH3_64bits_update, XXH3_64bits_digest);

@@ -49,8 +49,7 @@ class ObjectChecksums {
   };
 
   static Hash start_hash(const std::string& name);
-  template <typename Crc>
-  static Hash start_crc();
+  static Hash start_crc(auto extend, size_t bits);
   template <typename State>
   static Hash start_xxhash(auto reset, auto update, auto digest);
 

@@ -73,7 +73,9 @@ std::vector<ExpectedHash> ObjectHashes::all() {
 
 std::vector<ExpectedHash> ObjectHashes::likeliest() {
   const Stated tag = etag();
-  if (has_md5_etag_ && tag.parts == 0) return {tag.hash};
+  // The MD5 of more would take longer than asking whether there is a quicker checksum.
+  constexpr uint64_t kSmallBytes = 16 << 20;
+  if (has_md5_etag_ && tag.parts == 0 && object_.bytes <= kSmallBytes) return {tag.hash};
   const std::vector<Stated> checksums = ask_checksums();
   const Stated& first = checksums.empty() ? tag : checksums.front();
   return first.may_be_whole && first.parts == 0 ? std::vector{first.hash} : ways_of(first);

@@ -18,7 +18,7 @@ class ObjectHashes {
       : object_(object), has_md5_etag_(has_md5_etag), accepts_gzip_(accepts_gzip), check_(std::move(check)) {}
 
   std::vector<ExpectedHash> all();
-  // Only the hash that takes the fewest requests, and only in the ways that its form suggests.
+  // Only the hash that is quickest to get, and only in the ways that its form suggests.
   std::vector<ExpectedHash> likeliest();
 
  private:
