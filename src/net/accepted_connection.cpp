@@ -50,6 +50,7 @@ class AcceptedConnection final : public Connection {
   }
 
  private:
+  bool is_idle() const override { return Connection::is_idle() && !serves_client(); }
   Charge charge_of(const Frame& header) override { return header.charge; }
 
   void on_frame(Frame frame) override {

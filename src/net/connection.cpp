@@ -21,6 +21,16 @@ void Connection::enlist(int64_t connect_limit_ms) {
   deadline_ms_ = steady_ms() + connect_limit_ms;
   context_.connections.insert(shared_from_this());
   context_.connection_count = context_.connections.size();
+  note_busy();
+}
+
+void Connection::note_busy() {
+  if (!std::exchange(is_listed_busy_, true)) context_.busy.push_back(weak_from_this());
+}
+
+void Connection::rest() {
+  is_listed_busy_ = false;
+  if (!closed_ && !is_idle()) note_busy();
 }
 
 void Connection::begin() {
@@ -109,6 +119,7 @@ void Connection::read() {
   if (result == 0) throw Error(Fault::kUnreachable, "it closed the connection");
   std::string_view input(buffer->data(), static_cast<size_t>(result));
   uncounted_bytes_ += input.size();
+  note_busy();
   if (handshake_) shake_hands(input);
   if (handshake_) return;
   take_frames(input);
@@ -173,6 +184,7 @@ void Connection::count_received(uint64_t call, Charge charge, uint64_t bytes) {
 void Connection::send(Frame frame) {
   if (closed_) return;
   ++context_.messages_sent;
+  note_busy();
   outbox_.add(std::move(frame));
   if (!handshake_) schedule_write();
 }

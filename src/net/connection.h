@@ -28,6 +28,7 @@ struct NetworkContext {
   Throttles throttles{*io};
   Network::Handler handler;
   std::unordered_set<std::shared_ptr<Connection>> connections;
+  std::vector<std::weak_ptr<Connection>> busy;  // those that the next tick must watch
   // How long new connections have taken of late. Some networks hold up the first packets to a peer.
   double connect_ms = 0;
   std::unordered_map<NodeId, int64_t> heard_ms;  // when each node last sent anything, on any connection
@@ -54,8 +55,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void require_secret(const std::vector<std::string>& valid);
   // Whether the kernel holds bytes of the job that it has not sent, and the peer's does not answer.
   bool has_stuck_bytes(uint64_t job);
-  // Called a few times a second. Closes the connection if it is stuck.
+  // Closes the connection if it is stuck. Called a few times a second while it is busy.
   virtual void watch(int64_t now_ms);
+  // For a connection that has been taken off the context's `busy`. It returns there unless it is idle.
+  void rest();
 
  protected:
   // The handshake's bytes are reported as those of this call, the first on a connection.
@@ -69,6 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Starts the handshake, once the socket is connected.
   void begin();
 
+  virtual bool is_idle() const { return established() && !inside_frame_ && wake_bytes_ == 1; }
   // Who pays for a frame whose header has arrived. Throws if nobody does.
   virtual Charge charge_of(const Frame& header) = 0;
   virtual void on_frame(Frame frame) = 0;
@@ -88,6 +92,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void guarded(void (Connection::*step)());
+  void note_busy();
   void await_input();
   void read();
   void shake_hands(std::string_view& input);
@@ -104,6 +109,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Role role_;
   bool closed_ = false;
   bool begun_ = false;
+  bool is_listed_busy_ = false;
   bool was_refused_ = false;
   bool write_scheduled_ = false;
   bool inside_frame_ = false;

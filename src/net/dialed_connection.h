@@ -42,6 +42,7 @@ class DialedConnection final : public Connection {
   };
 
   auto self() { return std::static_pointer_cast<DialedConnection>(shared_from_this()); }
+  bool is_idle() const override { return Connection::is_idle() && calls_.empty() && !probing_often_; }
   void connect(const Endpoint& endpoint);
   void start_timer(uint64_t number, const CallOptions& options);
   void end(Call& call);

@@ -63,6 +63,7 @@ struct Network::State {
   void note_unreached();
   void note_reached(NodeId peer);
   void accept();
+  void watch_connections(int64_t now_ms);
   void tick();
   void stop();
 
@@ -82,6 +83,8 @@ struct Network::State {
   std::map<NodeId, int64_t> unreached_ms;
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
+  int64_t next_sweep_ms = 0;
+  std::vector<std::string> swept_secrets;
   std::thread thread;
 };
 
@@ -250,15 +253,32 @@ void Network::State::accept() try {
   accept_paused = true;
 }
 
-void Network::State::tick() {
-  if (context.stopping) return;
-  const int64_t now_ms = steady_ms();
+// A node has thousands, and to visit an idle one costs several cache misses. So those are swept only to find
+// an ended secret or a new address.
+void Network::State::watch_connections(int64_t now_ms) {
+  constexpr int64_t kSweepMsPerConnection = 4;
+  constexpr int64_t kLongestSweepMs = 2000;
   const bool listens = !context.options.listen.empty();
   const std::vector<std::string> secrets = listens ? context.options.secrets() : std::vector<std::string>();
-  for (const auto& connection : std::vector(context.connections.begin(), context.connections.end())) {
+  std::vector<std::shared_ptr<Connection>> watched;
+  for (const auto& weak : std::exchange(context.busy, {})) {
+    if (const auto connection = weak.lock()) watched.emplace_back(connection)->rest();
+  }
+  if (now_ms >= next_sweep_ms || secrets != swept_secrets) {
+    watched.assign(context.connections.begin(), context.connections.end());
+    next_sweep_ms = now_ms + std::min(kLongestSweepMs, kSweepMsPerConnection * std::ssize(watched));
+    swept_secrets = secrets;
+  }
+  for (const auto& connection : watched) {
     connection->watch(now_ms);
     if (listens) connection->require_secret(secrets);
   }
+}
+
+void Network::State::tick() {
+  if (context.stopping) return;
+  const int64_t now_ms = steady_ms();
+  watch_connections(now_ms);
   relays.tick(now_ms);
   note_unreached();
   context.connect_ms *= 0.87;  // so it halves each second without a new connection
