@@ -92,16 +92,16 @@ struct Bench {
       return std::make_unique<TestChannel>(sources, budget,
                                            TestChannel::Options{{}, {}, 128 << 10, opening, secret});
     };
-    return per(best_us([&] {
-                 const Segment base = open(number - 1);
-                 RangeUpdate update(base, budget,
-                                    {{}, layout, {}, 1, 0, connect, [] {}, true, keys_per_seek});
-                 extends ? update.fetch_additions() : update.compare(secret, 180 << 20);
-                 pb::SegmentMetadata metadata;
-                 *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, number - 1);
-                 update.write(File::create(folder / std::to_string(number)), nullptr, true, metadata);
-               }),
-               sources[0][0]->keys());
+    return per(
+        best_us([&] {
+          const Segment base = open(number - 1);
+          RangeUpdate update(base, budget, {{}, layout, {}, 1, 0, connect, [] {}, true, keys_per_seek});
+          extends ? update.fetch_additions() : update.compare(secret, 180 << 20);
+          pb::SegmentMetadata metadata;
+          *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, number - 1);
+          update.write(medium_of(File::create(folder / std::to_string(number))), nullptr, true, metadata);
+        }),
+        sources[0][0]->keys());
   }
 
   void measure_file() const {
@@ -136,7 +136,8 @@ struct Bench {
                (bytes_read() - bytes_before) / 3);
     const Segment top = open(4);
     const std::array deltas = {&top.parent()->top(), &top.top()};
-    const double us = best_us([&] { merge_deltas(deltas, File::create(folder / "merged"), model, [] {}); });
+    const double us = best_us(
+        [&] { merge_deltas(top.top(), *top.parent(), 2, medium_of(File::create(folder / "merged"))); });
     fmt::print("merging two: {:.2f} us a key\n", per(us, deltas[0]->keys() + deltas[1]->keys()));
   }
 

@@ -85,7 +85,7 @@ void measure(const SortedKeys& base, const DealtKeys& tonight, size_t ranges, co
       RangeUpdate update(segment, budget, {bounds, layout, {}, sources.size(), range, connect, [] {}});
       update.compare(kSecret, 180 << 20);
       pb::SegmentMetadata metadata;
-      update.write(File::temporary(folder), nullptr, true, metadata);
+      update.write(medium_of(File::temporary(folder)), nullptr, true, metadata);
       seconds += cpu_seconds();
       written += to_totals(metadata.kept());
     }

@@ -16,8 +16,8 @@ uint64_t bytes_before(const Segment& segment, uint64_t ordinal) {
 
 }  // namespace
 
-DeltaWriter::DeltaWriter(File out, const Segment& base, const Bounds& bounds, uint64_t ordinal,
-                         uint64_t added_bytes)
+DeltaWriter::DeltaWriter(std::unique_ptr<Medium> out, const Segment& base, const Bounds& bounds,
+                         uint64_t ordinal, uint64_t added_bytes)
     : base_(base), file_(std::move(out), {}, base.model_for_new_layers(added_bytes)) {
   if (ordinal == 0) return;
   cut_below_ = bounds.from;
@@ -43,7 +43,8 @@ void DeltaWriter::finish(bool same_shape, pb::SegmentMetadata& metadata) {
 }
 
 pb::SegmentMetadata write_as_delta(const Segment& whole, const Bounds& bounds, const Segment& base,
-                                   const pb::Update& update, File out, const std::function<void()>& check) {
+                                   const pb::Update& update, std::unique_ptr<Medium> out,
+                                   const std::function<void()>& check) {
   constexpr uint64_t kKeysPerCheck = 1 << 14;
   SegmentCursor before(base, bounds);
   SegmentCursor after(whole);

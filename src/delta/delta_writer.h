@@ -11,7 +11,8 @@ class DeltaWriter {
  public:
   // `ordinal` is that of the base's first key within the bounds. The bounds must outlive it. `added_bytes` is
   // a guess at the keys to add, front-coded.
-  DeltaWriter(File out, const Segment& base, const Bounds& bounds, uint64_t ordinal, uint64_t added_bytes);
+  DeltaWriter(std::unique_ptr<Medium> out, const Segment& base, const Bounds& bounds, uint64_t ordinal,
+              uint64_t added_bytes);
 
   // For every key of the base or the result, in order. `lcp` is with the last of them.
   [[gnu::always_inline]] void add(std::string_view key, uint32_t lcp, uint64_t held, uint64_t kept) {
@@ -44,6 +45,7 @@ class DeltaWriter {
 // Writes a whole segment with these bounds as a delta of the base, and returns its metadata. `check` is
 // called often, and may throw to stop.
 pb::SegmentMetadata write_as_delta(const Segment& whole, const Bounds& bounds, const Segment& base,
-                                   const pb::Update& update, File out, const std::function<void()>& check);
+                                   const pb::Update& update, std::unique_ptr<Medium> out,
+                                   const std::function<void()>& check);
 
 }  // namespace prefixsort

@@ -119,8 +119,8 @@ EditSums EditIndex::start_of(const KeyFile& file, uint64_t record) {
 }
 
 bool has_full_edits(const KeyFile& delta) {
-  return delta.records(Section::kOrder) == 0 ? delta.is_indexed()
-                                             : delta.record(Section::kOrder, 0).starts_with(kMark);
+  return delta.is_indexed() &&
+         (delta.records(Section::kOrder) == 0 || delta.record(Section::kOrder, 0).starts_with(kMark));
 }
 
 void EditCursor::load(std::string record) {

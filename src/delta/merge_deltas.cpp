@@ -1,7 +1,6 @@
 #include "delta/merge_deltas.h"
 
 #include "delta/entry_joiner.h"
-#include "delta/segment.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/recovery/recovery_file.h"
 
@@ -13,13 +12,13 @@ namespace {
 // Follows each stretch of the top layer's keys down to the layer that added it, or to the base.
 class Composer {
  public:
-  Composer(std::span<const KeyFile* const> deltas, KeyFileWriter& out, const std::function<void()>& check)
-      : check_(check), edits_(out), keys_([&out](const Entry& entry) { out.add(entry); }) {
+  Composer(std::span<const KeyFile* const> deltas, KeyFileWriter& out)
+      : edits_(out), keys_([&out](const Entry& entry) { out.add(entry); }) {
     for (const KeyFile* delta : deltas)
       layers_.emplace_back(KeyFileCursor(*delta), EditCursor(*delta)).edits.rewind();
   }
 
-  // Returns how many of the result's keys are added.
+  // Returns the bytes that it adds, less those that it removes, which may wrap.
   uint64_t write(uint64_t keys) {
     pass(layers_.size(), keys, true);
     for (size_t height = layers_.size(); height > 0; --height) {
@@ -28,7 +27,7 @@ class Composer {
     }
     keys_.finish();
     edits_.finish();
-    return edits_.sums().added;
+    return added_bytes_ - edits_.sums().removed_bytes;
   }
 
  private:
@@ -44,8 +43,6 @@ class Composer {
     if (height == 0) return stay ? edits_.keep(keys) : edits_.remove(keys, 0);
     Layer& layer = layers_[height - 1];
     while (keys > 0) {
-      constexpr uint64_t kStepsPerCheck = 1 << 14;
-      if (steps_++ % kStepsPerCheck == 0) check_();
       pass_removed(height);
       const uint64_t kept =
           layer.edits.is_past_end() ? keys : std::min(keys, layer.edits.after().kept - layer.done.kept);
@@ -80,42 +77,42 @@ class Composer {
     if (stay) {
       keys_.add(key, keys);
       edits_.add(keys);
+      added_bytes_ += keys * (key.size() + 1);
     } else {
       edits_.remove(0, -(keys * (key.size() + 1)));  // those bytes were not the base's
     }
     return keys;
   }
 
-  const std::function<void()>& check_;
   std::vector<Layer> layers_;
   EditWriter edits_;
   EntryJoiner keys_;
-  uint64_t steps_ = 0;
+  uint64_t added_bytes_ = 0;
 };
 
 }  // namespace
 
-void merge_deltas(std::span<const KeyFile* const> deltas, File out, std::shared_ptr<const KeyModel> model,
-                  const std::function<void()>& check) {
-  std::optional<pb::SegmentMetadata> merged;
-  for (const KeyFile* delta : deltas) {
-    pb::SegmentMetadata upper = read_metadata(*delta).segment();
-    invariant(upper.has_parent() && has_full_edits(*delta), "only deltas with full edits are merged");
-    if (merged) {
-      if (upper.parent_digest() != merged->kept().digest()) fail_to_fit();
-      *upper.mutable_parent() = merged->parent();
-      upper.set_parent_digest(merged->parent_digest());
-      upper.mutable_change()->set_none(upper.change().none() && merged->change().none());
-      if (merged->change().from() > upper.change().from())
-        upper.mutable_change()->set_from(merged->change().from());
-    }
-    merged = std::move(upper);
+void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out) {
+  if (!has_full_edits(top)) fail_to_fit();
+  pb::SegmentMetadata merged = read_metadata(top).segment();
+  std::vector<const KeyFile*> files{&top};
+  uint64_t text_bytes = top.index().head().text_bytes;
+  const Segment* below = &parent;
+  for (;; below = below->parent()) {
+    const pb::SegmentMetadata& lower = below->metadata();
+    if (merged.parent_digest() != lower.kept().digest()) fail_to_fit();
+    if (files.size() >= deltas || below->parent() == nullptr || !has_full_edits(below->top())) break;
+    files.insert(files.begin(), &below->top());
+    text_bytes += below->top().index().head().text_bytes;
+    *merged.mutable_parent() = lower.parent();
+    merged.set_parent_digest(lower.parent_digest());
+    merged.mutable_change()->set_from(std::string(std::max(merged.change().from(), lower.change().from())));
   }
-  invariant(merged.has_value(), "there is a delta to merge");
-  KeyFileWriter file(std::move(out), {.start_sync = true}, std::move(model));
-  merged->mutable_change()->set_added_keys(Composer(deltas, file, check).write(merged->kept().keys()));
-  copy_parts(*deltas.back(), file);
-  finish_segment(file, *merged);
+  KeyFileWriter file(std::move(out), {.start_sync = true}, below->model_for_new_layers(text_bytes / 3 * 2));
+  const uint64_t grown_bytes = Composer(files, file).write(merged.kept().keys());
+  if (below->metadata().kept().bytes() + grown_bytes != merged.kept().bytes()) fail_to_fit();
+  copy_parts(top, file);
+  finish_segment(file, merged);
 }
 
 }  // namespace prefixsort

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "format/key_file.h"
+#include "delta/segment.h"
 
 namespace prefixsort {
 
-// Writes one delta that does what these do in turn, without reading what they rest on. They come lowest
-// first, and each must have full edits (edits.h). `check` is called often, and may throw to stop.
-void merge_deltas(std::span<const KeyFile* const> deltas, File out, std::shared_ptr<const KeyModel> model,
-                  const std::function<void()>& check);
+// Writes `top` again as one delta that does what so many do in turn, itself included, or all that can be
+// merged if those are fewer. It does not read what they rest on. The metadata's `change` stays that of the
+// top's job, whose report may yet need it.
+void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out);
 
 }  // namespace prefixsort

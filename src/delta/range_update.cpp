@@ -178,7 +178,8 @@ bool RangeUpdate::read_excerpt(const Removals* removals, Excerpt& excerpt) const
          excerpt.read(base_, added_, removals, options_.bounds.from, most_seeks, options_.check);
 }
 
-void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata) {
+void RangeUpdate::write(std::unique_ptr<Medium> out, const Removals* removals, bool same_shape,
+                        pb::SegmentMetadata& metadata) {
   added_.seal();
   std::optional<SegmentCursor> unread;
   const bool stays = same_shape && removals == nullptr && leaves_base_as_it_is();

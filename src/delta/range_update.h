@@ -40,7 +40,8 @@ class RangeUpdate {
   // Writes the delta, and completes `metadata`, which must name the parent. Removals apply to the base's
   // keys. If the base has the `same_shape`, bounds and part size, and few keys change, only their blocks are
   // read.
-  void write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata);
+  void write(std::unique_ptr<Medium> out, const Removals* removals, bool same_shape,
+             pb::SegmentMetadata& metadata);
 
  private:
   void fetch_new_keys(SpillBuffer* dropped);

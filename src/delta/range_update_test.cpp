@@ -81,7 +81,7 @@ class Nights {
     pb::SegmentMetadata metadata;
     *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, files_.size() - 1);
     const Path path = folder_.new_path();
-    update.write(File::create(path), night.removals, night.same_shape, metadata);
+    update.write(medium_of(File::create(path)), night.removals, night.same_shape, metadata);
     files_.push_back(path);
     return bytes;
   }
@@ -92,7 +92,7 @@ class Nights {
     *update.mutable_base() = file_name(1, pb::KIND_SEGMENT, files_.size() - 1);
     update.set_same_shape(same_shape);
     const Path path = folder_.new_path();
-    write_as_delta(Nights(keys).current(), bounds, current(), update, File::create(path), [] {});
+    write_as_delta(Nights(keys).current(), bounds, current(), update, medium_of(File::create(path)), [] {});
     files_.push_back(path);
   }
 
@@ -105,14 +105,9 @@ class Nights {
   // Merges so many deltas at the top, or all that there are.
   void merge_current(size_t most) {
     const Segment segment = current();
-    std::vector<const KeyFile*> deltas;
-    for (const Segment* layer = &segment; layer->parent() != nullptr && deltas.size() < most;
-         layer = layer->parent()) {
-      if (!has_full_edits(layer->top())) break;
-      deltas.insert(deltas.begin(), &layer->top());
-    }
-    if (!deltas.empty())
-      merge_deltas(deltas, File::create(files_.back() = folder_.new_path()), KeyModel::none(), [] {});
+    if (segment.parent() == nullptr || !has_full_edits(segment.top())) return;
+    merge_deltas(segment.top(), *segment.parent(), most,
+                 medium_of(File::create(files_.back() = folder_.new_path())));
   }
 
   // Stores the top delta as release 0.7.0 would have.

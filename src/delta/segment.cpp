@@ -2,15 +2,48 @@
 
 #include <numeric>
 
+#include "delta/bundle.h"
 #include "delta/segment_seeker.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/recovery/recovery_file.h"
 
 namespace prefixsort {
+namespace {
+
+uint64_t cursor_bytes(const KeyFile& delta) {
+  constexpr uint64_t kBlockAndIndexBytes = 64 << 10;
+  if (delta.is_indexed()) {  // a key is held stored, unpacked and put together
+    const BlockIndex::Head& head = delta.index().head();
+    return std::min(kBlockAndIndexBytes, (16 << 10) + (2 * head.text_bytes)) + (3 * head.longest_key_bytes) +
+           std::min(delta.bytes(), StoredBlockCursor::kMostAheadBytes);
+  }
+  // A long key starts a block, so no key is much longer than the longest first key.
+  uint64_t key_bytes = 0;
+  for (uint64_t block = 0; block < delta.blocks();) {
+    for (const BlockSize& size : delta.block_sizes(block)) {
+      key_bytes = std::max<uint64_t>(key_bytes, size.first_key_bytes);
+      ++block;
+    }
+  }
+  return kBlockAndIndexBytes + key_bytes;
+}
+
+}  // namespace
+
+LayerFigures figures_of(const KeyFile& layer, const pb::SegmentMetadata& metadata) {
+  LayerFigures figures{.is_old = !layer.is_indexed(),
+                       .keys = metadata.kept().keys(),
+                       .own_keys = layer.keys(),
+                       .stored_bytes = layer.bytes()};
+  if (!metadata.has_parent()) return figures;
+  if (layer.is_indexed()) figures.text_bytes = layer.index().head().text_bytes;
+  figures.cursor_bytes = cursor_bytes(layer);
+  return figures;
+}
 
 Segment::Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open,
                  const std::function<void(const pb::FileInfo&)>& vet)
-    : file_(open(name)) {
+    : file_(open_member(open(name), name.id())) {
   pb::FileInfo info = read_metadata(file_);
   if (vet) vet(info);
   metadata_ = std::move(*info.mutable_segment());
@@ -34,22 +67,7 @@ std::shared_ptr<const KeyModel> Segment::model_for_new_layers(uint64_t bytes) co
 }
 
 uint64_t Segment::deltas_cursor_bytes() const {
-  if (!parent_) return 0;
-  constexpr uint64_t kBlockAndIndexBytes = 64 << 10;
-  const uint64_t bytes = kBlockAndIndexBytes + parent_->deltas_cursor_bytes();
-  if (file_.is_indexed()) {  // a key is held stored, unpacked and put together
-    return bytes + (3 * file_.index().head().longest_key_bytes) +
-           std::min(file_.bytes(), StoredBlockCursor::kMostAheadBytes);
-  }
-  // A long key starts a block, so no key is much longer than the longest first key.
-  uint64_t key_bytes = 0;
-  for (uint64_t block = 0; block < file_.blocks();) {
-    for (const BlockSize& size : file_.block_sizes(block)) {
-      key_bytes = std::max<uint64_t>(key_bytes, size.first_key_bytes);
-      ++block;
-    }
-  }
-  return bytes + key_bytes;
+  return parent_ ? cursor_bytes(file_) + parent_->deltas_cursor_bytes() : 0;
 }
 
 std::string Segment::key_near(uint64_t ordinal) const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "delta/compaction.h"
 #include "delta/delta_merge.h"
 #include "exchange/planning/plan.h"
 #include "protocol/ids.h"
@@ -15,8 +16,8 @@ namespace prefixsort {
 // have the same keys at the same ordinals, whatever their layers.
 class Segment {
  public:
-  // `open` is called with `name`, and then with each parent's. `vet` may throw to refuse the file just
-  // opened.
+  // `open` is called with `name`, and then with each parent's, and may give a bundle. `vet` may throw to
+  // refuse the file just opened.
   Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open,
           const std::function<void(const pb::FileInfo&)>& vet = {});
 
@@ -110,6 +111,9 @@ class SegmentCursor {
   Entry entry_{.count = 0};
   uint64_t end_;
 };
+
+// Without its key, and as if it were not listed.
+LayerFigures figures_of(const KeyFile& layer, const pb::SegmentMetadata& metadata);
 
 void copy_parts(const KeyFile& segment, KeyFileWriter& out);
 

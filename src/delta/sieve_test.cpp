@@ -104,7 +104,7 @@ class SieveTest : public testing::Test {
     update.fetch_changes(kSecret, room_hashes * DroppedKeysCursor::kBytesPerHash);
     pb::SegmentMetadata metadata;
     *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, 0);
-    update.write(File::create(paths[1]), nullptr, !bounds.to, metadata);
+    update.write(medium_of(File::create(paths[1])), nullptr, !bounds.to, metadata);
     const Segment result = open(1);
     KeyCounts keys;
     for (SegmentCursor cursor(result); cursor.next();)

@@ -58,6 +58,16 @@ uint64_t FileIndex::bytes_of_copy(NodeId node, const pb::FileName& name) const {
   return bytes;
 }
 
+bool FileIndex::shares_layers(NodeId node, const pb::FileName& name, NodeId other) const {
+  const Files& held = files(node);
+  for (auto layer = held.find(to_key(name)); layer != held.end(); layer = parent_of(held, layer->first)) {
+    for (const pb::Kind kind : {pb::KIND_SEGMENT, pb::KIND_LAYER}) {
+      if (files(other).contains({layer->second.parent_job, kind, layer->second.parent_id, 0})) return true;
+    }
+  }
+  return false;
+}
+
 void FileIndex::forget_if_empty(uint64_t job) {
   if (jobs_[job].count == 0) jobs_.erase(job);
 }

@@ -33,6 +33,8 @@ class FileIndex {
   static Files::const_iterator parent_of(const Files& files, const FileKey& file);
   // Of one node's copy of a segment, with the layers below it.
   uint64_t bytes_of_copy(NodeId node, const pb::FileName& name) const;
+  // Whether the other node has any of those layers, so that a copy to it would be a small one.
+  bool shares_layers(NodeId node, const pb::FileName& name, NodeId other) const;
   // Rises whenever a file comes or goes.
   uint64_t version() const { return version_; }
 

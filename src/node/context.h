@@ -18,6 +18,7 @@
 #include "node/listing/list_store.h"
 #include "node/origin/open_source.h"
 #include "node/origin/write_back.h"
+#include "node/owner/delta_groups.h"
 #include "node/owner/rewrite_models.h"
 #include "node/per_job.h"
 #include "node/plans.h"
@@ -76,6 +77,7 @@ struct NodeContext {
   // More ranges than that would only push each other out of the cache.
   Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once), Rank::kMergeTurn};
   Tasks tasks;
+  DeltaGroups delta_groups;
   WriteBack write_back;
   Commander commander = kNoNode;
   Plans plans{network, self.node, commander, [this] { open_sources.wake(); }};

@@ -17,6 +17,7 @@
 #include "node/owner/base_keys.h"
 #include "node/owner/compactor.h"
 #include "node/owner/owning.h"
+#include "node/owner/small_deltas.h"
 #include "node/serving/reading.h"
 #include "node/store/scrubber.h"
 #include "node/uploads/file_service.h"
@@ -312,6 +313,13 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       note_backlog(call, *request, false);  // its bytes are here, so a disk that is only slow will store them
       uploads_.forget(request->seal_file().upload());
       answer_on(syncing_, call, [=, this] { return seal_upload(context_, request->seal_file()); });
+      return true;
+    case pb::Request::kStoreDeltas:
+      note_backlog(call, *request, true);
+      answer_on(syncing_, call, [=, this] { return receive_deltas(context_, job, request->store_deltas()); });
+      return true;
+    case pb::Request::kFindLayer:
+      answer(call, [&] { context_.store.stack_of(to_key(request->find_layer())); });
       return true;
     case pb::Request::kReadFile:
       answer_on(files_, call, [=, this] { return read_chunk(context_, request->read_file()); });

@@ -31,9 +31,12 @@ void OutgoingFile::append(std::string_view bytes) {
   size_ += bytes.size();
 }
 
-void OutgoingFile::send_between(const File& file, uint64_t begin, uint64_t end) {
-  for (; begin < end; begin += kPageBytes)
-    send(size_ + begin, file.read_at(begin, std::min(kPageBytes, end - begin)));
+void OutgoingFile::send_between(const auto& file, uint64_t begin, uint64_t end) {
+  for (; begin < end; begin += kPageBytes) {
+    std::string page(std::min(kPageBytes, end - begin), '\0');
+    file.read_at(begin, page.data(), page.size());
+    send(size_ + begin, std::move(page));
+  }
 }
 
 void OutgoingFile::append_file(const File& file) {
@@ -41,10 +44,8 @@ void OutgoingFile::append_file(const File& file) {
   size_ += file.size();
 }
 
-void OutgoingFile::append_key_file(File file) {
-  const auto medium = medium_of(std::move(file));
-  const File& stored = *medium->file();
-  const RecordFile::Slot model = RecordFile(*medium).model_slot();
+void OutgoingFile::append_key_file(const Medium& stored) {
+  const RecordFile::Slot model = RecordFile(stored).model_slot();
   // First, so that the answer is back before the last page has gone.
   if (model.bytes > 0) send(size_ + model.offset, "", model.content_checksum);
   send_between(stored, 0, model.offset);

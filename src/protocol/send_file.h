@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/clock.h"
-#include "base/file.h"
+#include "format/medium.h"
 #include "protocol/calls.h"
 #include "protocol/ids.h"
 
@@ -26,13 +26,13 @@ class OutgoingFile {
   void append(std::string_view bytes);
   void append_file(const File& file);
   // Its model is sent only if the target lacks it.
-  void append_key_file(File file);
+  void append_key_file(const Medium& stored);
   // Returns once the file is checked and durable there. The receipt lacks its metadata, which the sender has.
   pb::Receipt seal(const pb::FileName& name, bool is_parcel = false);
 
  private:
   uint64_t window_bytes() const;
-  void send_between(const File& file, uint64_t begin, uint64_t end);
+  void send_between(const auto& file, uint64_t begin, uint64_t end);
   void send(uint64_t offset, std::string data, uint64_t model_id = 0);
   void take_reply();
 

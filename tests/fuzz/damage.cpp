@@ -158,9 +158,10 @@ Target damaged_edits(const Keys& sample) {
   std::erase_if(keys, [](const auto& each) { return each.second == 0; });
   pb::Update update;
   *update.mutable_base() = file_name(1, pb::KIND_SEGMENT, 0);
-  const auto metadata = write_as_delta(write_whole(keys, 9), {}, base, update, new_file("1"), [] {});
+  const auto metadata =
+      write_as_delta(write_whole(keys, 9), {}, base, update, medium_of(new_file("1")), [] {});
   update.mutable_base()->set_id(1);
-  write_as_delta(base, {}, open_segment(1), update, new_file("2"), [] {});
+  write_as_delta(base, {}, open_segment(1), update, medium_of(new_file("2")), [] {});
   const auto run = [=, sound = std::make_shared<KeyFile>(File::open("1"))](std::string_view input) {
     KeyFileWriter delta(new_file("1"), {}, KeyModel::none());
     for (KeyFileCursor added(*sound); added.next();) delta.add(added.entry());
@@ -176,7 +177,7 @@ Target damaged_edits(const Keys& sample) {
       SegmentSeeker seeker(top);
       for (const auto& [key, count] : keys)
         succeeds([&] { seeker.position_of(seeker.ordinals_of(key).end); });
-      merge_deltas(std::array{&top.parent()->top(), &top.top()}, new_file("3"), KeyModel::none(), [] {});
+      merge_deltas(top.top(), *top.parent(), 2, medium_of(new_file("3")));
     });
   };
   const Segment sound = open_segment(1);

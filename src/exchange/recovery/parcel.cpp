@@ -3,7 +3,7 @@
 namespace prefixsort {
 
 void rewrite_key_file(const KeyFile& file, const KeyFile& order, std::shared_ptr<const KeyModel> model,
-                      File out) {
+                      std::unique_ptr<Medium> out) {
   KeyFileWriter writer(std::move(out), {}, std::move(model));
   for (KeyFileCursor keys(file); keys.next();) writer.add<Padded>(keys.entry());
   for (const Section section : kSections) {

@@ -10,6 +10,6 @@ namespace prefixsort {
 
 // Writes the file again, with this model and with the order that `order` has. Both ends use it.
 void rewrite_key_file(const KeyFile& file, const KeyFile& order, std::shared_ptr<const KeyModel> model,
-                      File out);
+                      std::unique_ptr<Medium> out);
 
 }  // namespace prefixsort

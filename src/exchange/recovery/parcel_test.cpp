@@ -17,7 +17,7 @@ TEST(Parcel, GivesTheSameRecoveryFileWithTheOrderFromEitherEnd) {
     const bool with_order = seed % 2 == 0;
     const auto rewritten = [&](const KeyFile& file, const KeyFile& order, const auto& with) {
       const Path path = exchange.folder.new_path();
-      rewrite_key_file(file, order, with, File::create(path));
+      rewrite_key_file(file, order, with, medium_of(File::create(path)));
       return TestExchange::open(path);
     };
     const Path path = exchange.folder.new_path();

@@ -17,7 +17,7 @@ constexpr double kLeastExcessBytes = 1 << 20;
 constexpr double kSizeMargin = 1.25;
 constexpr size_t kMostStrangers = 256;
 
-// The files on one node that move together.
+// The files on one node that move together, since they rest on one whole file.
 struct Family {
   uint64_t job = 0;
   double bytes = 0;
@@ -78,34 +78,29 @@ class Planner {
   // Largest first.
   std::vector<Family> families_on(NodeId node) const {
     const FileIndex::Files& held = index_.files(node);
-    std::map<FileKey, Family> by_root;
-    for (const auto& [file, entry] : held) {
-      const auto live = live_.find(file);
+    std::map<FileKey, Family> by_base;
+    std::set<FileKey> counted;
+    for (auto file = held.begin(); file != held.end(); ++file) {
+      const auto live = live_.find(file->first);
       if (live == live_.end()) continue;
-      FileKey root = file;
+      FileKey base;
       size_t depth = 0;
-      for (auto at = FileIndex::parent_of(held, root); at != held.end() && live_.contains(at->first);
-           at = FileIndex::parent_of(held, root), ++depth)
-        root = at->first;
-      Family& family = by_root[root];
+      uint64_t bytes = 0;
+      for (auto at = file; at != held.end(); at = FileIndex::parent_of(held, base), ++depth) {
+        base = at->first;
+        if (counted.insert(base).second) bytes += at->second.bytes;
+      }
+      Family& family = by_base[base];
       family.job = live->second;
-      family.bytes += static_cast<double>(entry.bytes);
-      family.files.emplace(depth, file);
-      const std::vector<NodeId> two = keepers_of(file);
+      family.bytes += static_cast<double>(bytes);
+      family.files.emplace(depth, file->first);
+      const std::vector<NodeId> two = keepers_of(file->first);
       family.movable &= two.size() == 2;
       family.others.insert(two.begin(), two.end());
       family.others.erase(node);
     }
-    // The pieces of a range that was split share what lies under them, and each leaves with its part.
-    std::map<FileKey, double> heirs;
-    for (const auto& [root, family] : by_root) {
-      if (const auto under = FileIndex::parent_of(held, root); under != held.end()) ++heirs[under->first];
-    }
     std::vector<Family> families;
-    for (auto& [root, family] : by_root) {
-      if (const auto under = FileIndex::parent_of(held, root); under != held.end())
-        family.bytes +=
-            static_cast<double>(index_.bytes_of_copy(node, to_name(under->first))) / heirs[under->first];
+    for (auto& [base, family] : by_base) {
       if (family.movable) families.push_back(std::move(family));
     }
     std::ranges::sort(families, std::greater(), &Family::bytes);

@@ -22,8 +22,13 @@ size_t count_sources(const JobFiles::Attempt& attempt) {
 
 }  // namespace
 
-ReplicaRepairer::ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files)
-    : subject_(std::move(subject)), world_(world), files_(files), judge_(std::in_place, world, files, true) {
+ReplicaRepairer::ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files,
+                                 const FileIndex* index)
+    : subject_(std::move(subject)),
+      world_(world),
+      files_(files),
+      index_(index),
+      judge_(std::in_place, world, files, true) {
   subject_.files[subject_.record.id()] = &files;
   subject_.add_up();
 }
@@ -83,11 +88,12 @@ void ReplicaRepairer::enqueue(size_t item) {
 NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
   constexpr size_t kFewSources = 8;
   return picker_->mirror_target(from, [&](NodeId node) -> double {
-    if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return incoming_[node];
+    if (index_ != nullptr && index_->shares_layers(from, name, node)) return 0;
+    const double load = 1 + incoming_[node];
+    if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return load;
     const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
-    if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) > 0)
-      return incoming_[node];
-    return incoming_[node] + (count_sources(attempt) <= kFewSources ? 2.5 : 0.5);
+    if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) > 0) return load;
+    return load + (count_sources(attempt) <= kFewSources ? 2.5 : 0.5);
   });
 }
 

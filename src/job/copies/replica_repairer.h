@@ -6,6 +6,7 @@
 
 #include "job/copies/copy_checks.h"
 #include "job/copies/stored_version.h"
+#include "job/file_index.h"
 #include "job/scheduling/safety.h"
 
 namespace prefixsort {
@@ -26,7 +27,8 @@ class ReplicaRepairer {
     uint64_t unreadable = 0;
   };
 
-  ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files);
+  ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files,
+                  const FileIndex* index = nullptr);
 
   std::vector<NodeCommand> advance(RepairLevel effort);
   // Files that can go at once, all together. Empty unless something has changed since the last call.
@@ -66,6 +68,7 @@ class ReplicaRepairer {
   StoredVersion subject_;
   const World& world_;
   JobFiles& files_;
+  const FileIndex* index_;            // with it, a delta goes where its layers are
   std::optional<SafetyJudge> judge_;  // always has a value
   std::optional<NodePicker> picker_;  // only while there is work
   CopyChecks checks_{world_};

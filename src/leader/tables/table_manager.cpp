@@ -79,7 +79,7 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   }
   const auto report = context_.records.get<pb::Report>("report", job);
   const bool recorded = !report || report->mirrored_ms() != 0;
-  ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job));
+  ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job), &context_.files);
   Kept entry{
       .repairer = std::move(repairer), .mirror_recorded = recorded, .since_ms = context_.host.steady_ms()};
   return kept_.emplace(job, std::move(entry)).first->second;

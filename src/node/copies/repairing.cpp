@@ -15,9 +15,15 @@ pb::Receipt send_draft(NodeContext& node, const Draft& draft, const pb::FileName
                        Charge charge, const Task& task, bool is_parcel) {
   Holding::before_wait(Rank::kSyncing);
   OutgoingFile upload(node.network, target, charge, [&] { task.check(target); });
-  upload.append_key_file(File::open(draft.path()));
+  upload.append_key_file(*medium_of(File::open(draft.path())));
   pb::Receipt receipt = upload.seal(name, is_parcel);
   receipt.mutable_info()->MergeFrom(read_metadata(KeyFile(File::open(draft.path()))));
+  return receipt;
+}
+
+pb::Receipt without_metadata(pb::Receipt receipt) {
+  receipt.mutable_info()->clear_segment();
+  receipt.mutable_info()->clear_covers();
   return receipt;
 }
 
@@ -27,7 +33,7 @@ pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& c
   const Draft recovery(node.store.draft_path());
   File out = File::create(recovery.path());
   node.store.check_on_failure(name, [&] {
-    extract_recovery(KeyFile(node.store.open(name)), to_ids(command.sources()), !command.without_order(),
+    extract_recovery(KeyFile(node.store.open_keys(name)), to_ids(command.sources()), !command.without_order(),
                      std::move(out), [&] { task.check(); });
   });
   return send_draft(node, recovery, new_recovery_name(charge.job, command.attempt()), command.target(),
@@ -44,9 +50,8 @@ void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::FileName& 
   }
   const Draft stored(node.store.draft_path());
   rewrite_key_file(parcel, earlier ? *earlier : parcel, earlier ? parcel.key_model() : KeyModel::none(),
-                   File::create(stored.path()));
-  check_written(File::open(stored.path()), name.kind());
-  node.store.publish(stored.path(), name);
+                   medium_of(File::create(stored.path())));
+  node.store.publish(stored.path(), name, {.reads_back = true});
 }
 
 pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {
@@ -81,8 +86,7 @@ pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild&
   rebuild_range(recovery_files, channel, node.buffers, writer);
   writer.finish(original);
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
-  check_written(File::open(segment.path()), name.kind());
-  node.store.publish(segment.path(), name);
+  node.store.publish(segment.path(), name, {.reads_back = true});
   return node.receipt(name);
 }
 

@@ -1,108 +1,125 @@
 #include "node/owner/compactor.h"
 
-#include "base/haste.h"
 #include "base/log.h"
-#include "protocol/timing.h"
+#include "delta/bundle.h"
+#include "delta/merge_deltas.h"
+#include "exchange/recovery/recovery_file.h"
 
 namespace prefixsort {
 namespace {
 
-// Each slows reads and the next night a little.
-constexpr size_t kUsualDeltas = 1;
-constexpr size_t kManyDeltas = 8;
-constexpr size_t kMostDeltas = 32;
-
-enum class Need : uint8_t { kNone, kWhenIdle, kNow, kNotYetKnown };
-
-bool is_worth_flattening(const std::vector<pb::FileInfo>& layers) {
-  const uint64_t whole_keys = layers.back().segment().kept().keys();
-  uint64_t added_keys = 0;
-  for (size_t at = 0; at + 1 < layers.size(); ++at) added_keys += layers[at].segment().change().added_keys();
-  const uint64_t removed_keys = whole_keys + added_keys - layers.front().segment().kept().keys();
-  return layers.size() > kUsualDeltas + 1 || 8 * (added_keys + removed_keys) > whole_keys;
-}
-
-Need need_of(const Store& store, const pb::FileName& name) {
-  const std::vector<pb::FileInfo> layers = store.layers_of(name);
-  const size_t deltas = layers.size() - 1;
-  if (deltas == 0) return Need::kNone;
-  if (layers[1].name().kind() == pb::KIND_LAYER) {
-    if (deltas > kManyDeltas) return Need::kNow;
-    return is_worth_flattening(layers) ? Need::kWhenIdle : Need::kNone;
-  }
-  // Older versions still need the layers, so a whole file here doubles the range's disk. But after nights in
-  // quick succession those versions may only be waiting for their pins to lapse.
-  if (deltas <= kManyDeltas) return Need::kNone;
-  std::error_code ignored;
-  const auto written = std::filesystem::last_write_time(store.path_of(name), ignored);
-  const bool has_outlived_pins =
-      written < std::chrono::file_clock::now() - std::chrono::milliseconds(hastened(2 * kPinMs));
-  return has_outlived_pins || deltas > kMostDeltas ? Need::kNow : Need::kNotYetKnown;
-}
-
-void attempt(const std::function<void()>& work) {
+// Returns whether it has succeeded.
+bool attempt(const std::function<void()>& work) {
   try {
     work();
+    return true;
   } catch (const std::exception& error) {
-    const auto* ours = dynamic_cast<const Error*>(&error);
-    if (ours == nullptr || ours->fault() != Fault::kMissing) log("flattening_failed", "{}", error.what());
+    if (fault_of(error) != Fault::kMissing) log("compaction_failed", "{}", error.what());
+    return false;
   }
+}
+
+uint64_t sum_of(std::span<const LayerFigures> layers, uint64_t LayerFigures::* figure) {
+  uint64_t sum = 0;
+  for (const LayerFigures& layer : layers) sum += layer.*figure;
+  return sum;
+}
+
+// Its version may be dropped meanwhile, so it goes by its name as a layer.
+void replace(Store& store, const FileKey& key, const std::function<void(const Segment&, File)>& write) {
+  const pb::FileName name = as_kind(to_name(key), pb::KIND_LAYER);
+  const Draft draft(store.draft_path());
+  File out = File::create(draft.path());
+  store.check_on_failure(name, [&] { write(store.open_segment(name), std::move(out)); });
+  store.publish(draft.path(), name, {.replaces = true, .reads_back = true});
+}
+
+void flatten_layer(NodeContext& node, const FileKey& key) {
+  replace(node.store, key, [&](const Segment& segment, File out) {
+    flatten(segment, node.rewrite_models.choose(to_name(key).job(), segment), medium_of(std::move(out)),
+            [] {});
+  });
+}
+
+void merge_layers(Store& store, const FileKey& top, bool at_any_size) {
+  const size_t deltas = deltas_to_merge(store.stack_of(top), at_any_size);
+  if (deltas == 0) return;
+  replace(store, top, [&](const Segment& segment, File out) {
+    if (segment.parent() == nullptr) fail(Fault::kMissing, "it has just been flattened");
+    merge_deltas(segment.top(), *segment.parent(), deltas, medium_of(std::move(out)));
+  });
 }
 
 }  // namespace
 
-void flatten_stored(NodeContext& node, const pb::FileName& name, const std::function<void()>& check) {
-  const Draft whole(node.store.draft_path());
-  File out = File::create(whole.path());
-  node.store.check_on_failure(name, [&] {
-    const Segment segment = node.store.open_segment(name);
-    flatten(segment, node.rewrite_models.choose(name.job(), segment), medium_of(std::move(out)), check);
+void merge_with_small_layers(Store& store, std::string& delta) {
+  constexpr uint64_t kMostTextBytes = 256 << 10;  // about a millisecond's work
+  attempt([&] {
+    const KeyFile top(medium_in(delta));
+    const pb::SegmentMetadata metadata = read_metadata(top).segment();
+    LayerStack stack = store.stack_of(to_key(metadata.parent()));
+    stack.push_back(figures_of(top, metadata));
+    const auto due = std::span(stack).last(deltas_to_merge(stack));
+    if (due.empty() || sum_of(due, &LayerFigures::text_bytes) > kMostTextBytes ||
+        sum_of(due, &LayerFigures::stored_bytes) > DeltaGroups::kMostDeltaBytes)
+      return;
+    std::string merged;
+    const pb::FileName parent = as_kind(metadata.parent(), pb::KIND_LAYER);
+    store.check_on_failure(
+        parent, [&] { merge_deltas(top, store.open_segment(parent), due.size(), medium_in(merged)); });
+    delta = std::move(merged);
   });
-  check_written(File::open(whole.path()), name.kind());
-  node.store.publish(whole.path(), name, true);
 }
 
 void limit_layers(NodeContext& node, const pb::FileName& name) {
+  constexpr size_t kMostLayers = 16;
+  const FileKey key = to_key(name);
+  const auto fits = [&] {
+    const LayerStack stack = node.store.stack_of(key);
+    return stack.size() <= kMostLayers &&
+           sum_of(stack, &LayerFigures::cursor_bytes) <= node.limits.merge_bytes;
+  };
   attempt([&] {
-    const pb::SegmentMetadata metadata = node.store.info(name).segment();
-    if (!metadata.has_parent() || metadata.change().none()) return;
-    if (node.store.open_segment(name).deltas_cursor_bytes() <= node.limits.merge_bytes) return;
+    if (name.kind() != pb::KIND_SEGMENT || fits() || node.store.info(name).segment().change().none()) return;
     static std::mutex one_at_a_time;  // each takes that much memory too
     const std::lock_guard turn(one_at_a_time);
-    flatten_stored(node, name, [] {});
+    merge_layers(node.store, key, false);
+    if (!fits()) merge_layers(node.store, key, true);
+    if (!fits()) flatten_layer(node, key);
   });
 }
 
 void Compactor::step() {
   if (running_.exchange(true)) return;
   worker_.post([this] {
-    run();
+    while (pass()) continue;
     running_ = false;
   });
 }
 
-void Compactor::run() {
+bool Compactor::pass() {
   const uint64_t version = node_.store.version();
-  if (version == seen_version_) return;
+  if (version == seen_version_) return false;
+  const int64_t began_ms = steady_ms();
+  std::vector<Compaction> plan;
+  for (const FileKey& base : node_.store.bases())
+    std::ranges::copy(plan_compactions(node_.store.stacks_on(base)), std::back_inserter(plan));
+  // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
+  std::ranges::sort(plan, {}, &Compaction::flattens);
+  const int64_t stale_ms = steady_ms() + std::max<int64_t>(1000, 20 * (steady_ms() - began_ms));
   bool put_off = false;
-  // The shallow ones first, since flattening one makes those above it shallower.
-  std::multimap<size_t, pb::FileName> deltas;
-  for (const pb::FileName& name : node_.store.names()) {
-    if (name.kind() == pb::KIND_SEGMENT)
-      attempt([&] { deltas.emplace(node_.store.layers_of(name).size(), name); });
-  }
-  deltas.erase(1);
-  for (const auto& [depth, name] : deltas) {
-    attempt([&] {
-      const Need need = need_of(node_.store, name);
-      if (need == Need::kNow || (need == Need::kWhenIdle && node_.tasks.count() == 0)) {
-        flatten_stored(node_, name, [] {});
-      } else if (need != Need::kNone) {
-        put_off = true;
-      }
-    });
+  for (const Compaction& one : plan) {
+    if (!one.is_urgent && node_.tasks.count() > 0) {
+      put_off = true;
+      continue;
+    }
+    const auto work = [&] {
+      one.flattens ? flatten_layer(node_, one.layer) : merge_layers(node_.store, one.layer, false);
+    };
+    if (attempt(work) && steady_ms() > stale_ms) return true;
   }
   if (!put_off) seen_version_ = version;
+  return false;
 }
 
 }  // namespace prefixsort

@@ -3,18 +3,17 @@
 #include "base/workers.h"
 #include "node/context.h"
 
+// Carries out what delta/compaction.h decides. Nothing is sent, and the leader need not know.
 namespace prefixsort {
 
-// Replaces a delta here by a whole copy of its segment. `check` is called often, and may throw to stop.
-void flatten_stored(NodeContext& node, const pb::FileName& name, const std::function<void()>& check);
+// For a delta in memory, before it is stored: does the merge that is due, if that is a small one.
+void merge_with_small_layers(Store& store, std::string& delta);
 
-// Call it for each new delta. Every reader holds a key of each layer, so if those would not fit a merge's
-// memory, this flattens it at once. A failure is only logged.
+// Call it for each new delta. Every reader holds a block and a key of each layer, so if those would not fit a
+// merge's memory, or the compactor is far behind, this merges or flattens at once. A failure is only logged.
 void limit_layers(NodeContext& node, const pb::FileName& name);
 
-// Flattens deltas while the node is idle, so that reads stay fast and removed keys give their space back. It
-// takes the oldest version that is kept, since the later ones then share that one's file. Nothing is sent,
-// and the leader need not know. journal/storing-changes.md has the rivals.
+// Merges and flattens in the background, so that reads stay fast and removed keys give their space back.
 class Compactor {
  public:
   explicit Compactor(NodeContext& node) : node_(node) {}
@@ -23,7 +22,8 @@ class Compactor {
   void step();
 
  private:
-  void run();
+  // Returns whether it should be followed by another at once.
+  bool pass();
 
   NodeContext& node_;
   std::atomic<bool> running_ = false;

@@ -8,6 +8,7 @@
 #include "node/origin/removal_lists.h"
 #include "node/owner/compactor.h"
 #include "node/owner/remote_slices.h"
+#include "node/owner/small_deltas.h"
 
 namespace prefixsort {
 namespace {
@@ -43,7 +44,7 @@ struct Room {
 
 pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRange& command,
                                 const Task& task, AttemptBudget& budget, pb::RangeOutcome& outcome,
-                                File out) {
+                                std::unique_ptr<Medium> out) {
   const auto loaded = node.plan(job, command.plan_epoch());
   const Plan& plan = loaded->plan;
   const auto check = [&] { task.check(); };
@@ -86,37 +87,75 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   return metadata;
 }
 
-pb::Receipt send_delta(NodeContext& node, const Draft& delta, const pb::FileName& name,
-                       const pb::RunRange& command, Charge charge, const Task& task) {
-  const auto model = node.plan(name.job(), command.plan_epoch())->plan.packing.model_for_files();
+// A delta that is being written. It gets a file only once it is no longer small.
+class DeltaDraft : public Medium {
+ public:
+  DeltaDraft(std::string& small, const Draft& large) : small_(small), large_(large) {}
+
+  const Path& path() const override { return large_.path(); }
+  uint64_t size() const override { return 0; }
+  void read_at(uint64_t /*offset*/, char* /*out*/, size_t /*size*/) const override {
+    invariant(false, "a draft is only written");
+  }
+  void append(std::string_view bytes) override {
+    if (!file_ && small_.size() + bytes.size() > DeltaGroups::kMostDeltaBytes) {
+      file_ = medium_of(File::create(path()));
+      file_->append(std::exchange(small_, {}));
+    }
+    if (file_) return file_->append(bytes);
+    small_ += bytes;
+  }
+  void finish() override {
+    if (file_) file_->finish();
+  }
+
+ private:
+  std::string& small_;
+  const Draft& large_;
+  std::unique_ptr<Medium> file_;
+};
+
+pb::Receipt send_delta(NodeContext& node, const Draft& delta, const pb::FileName& name, NodeId target,
+                       const std::shared_ptr<const KeyModel>& model, Charge charge, const Task& task) {
   const KeyFile stored(File::open(delta.path()));
   const bool is_parcel = !model->empty() && stored.key_model()->empty() && stored.keys() > 0;
   const Draft parcel(node.store.draft_path());
-  if (is_parcel) rewrite_key_file(stored, stored, model, File::create(parcel.path()));
-  return send_draft(node, is_parcel ? parcel : delta, name, command.recovery_target(), charge, task,
-                    is_parcel);
+  if (is_parcel) rewrite_key_file(stored, stored, model, medium_of(File::create(parcel.path())));
+  return send_draft(node, is_parcel ? parcel : delta, name, target, charge, task, is_parcel);
 }
 
 // Stores what `write` makes, here and on the base's other holder.
 void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
-                 pb::RangeOutcome& outcome, const std::function<pb::SegmentMetadata(File)>& write) {
-  const Draft delta(node.store.draft_path());
-  const pb::SegmentMetadata metadata =
-      node.store.check_on_failure(command.update().base(), [&] { return write(File::create(delta.path())); });
+                 pb::RangeOutcome& outcome,
+                 const std::function<pb::SegmentMetadata(std::unique_ptr<Medium>)>& write) {
+  const Charge charge{job, Counter::kReplication, false, command.funds().earlier().recovery_begun()};
+  std::optional<SmallDelta> grouped(std::in_place, node, command, charge);
+  std::string small;
+  const Draft large(node.store.draft_path());
+  const pb::SegmentMetadata metadata = node.store.check_on_failure(
+      command.update().base(), [&] { return write(std::make_unique<DeltaDraft>(small, large)); });
+  if (small.empty()) grouped.reset();
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
   try {
     if (command.has_recovery_target() && !metadata.change().none()) {
       outcome.mutable_spending()->set_recovery_begun(true);
-      const Charge charge{job, Counter::kReplication, false, command.funds().earlier().recovery_begun()};
-      *outcome.add_receipts() = send_delta(node, delta, name, command, charge, task);
+      const auto model = node.plan(job, command.plan_epoch())->plan.packing.model_for_files();
+      pb::Receipt receipt =
+          grouped ? grouped->send(small, model, task)
+                  : send_delta(node, large, name, command.recovery_target(), model, charge, task);
+      *outcome.add_receipts() = std::move(receipt);
     }
   } catch (const Error& error) {
     // The leader will see that the delta has one copy.
     log("delta_not_sent", "{}", error.what());
   }
   task.check();
-  node.accounts.save(job);  // so the counts of finished work outlive any crash
-  node.store.publish(delta.path(), name);
+  if (grouped) {
+    grouped->store(std::move(small));
+  } else {
+    node.accounts.save(job);  // so the counts of finished work outlive any crash
+    node.store.publish(large.path(), name, {.reads_back = true});
+  }
   *outcome.add_receipts() = node.receipt(name);
   limit_layers(node, name);
 }
@@ -125,14 +164,14 @@ void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, c
 
 void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                   AttemptBudget& budget, pb::RangeOutcome& outcome) {
-  store_delta(node, job, command, task, outcome, [&](File out) {
+  store_delta(node, job, command, task, outcome, [&](std::unique_ptr<Medium> out) {
     return write_delta(node, job, command, task, budget, outcome, std::move(out));
   });
 }
 
 void store_as_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                     const Path& segment, const Bounds& bounds, pb::RangeOutcome& outcome) {
-  store_delta(node, job, command, task, outcome, [&](File out) {
+  store_delta(node, job, command, task, outcome, [&](std::unique_ptr<Medium> out) {
     const Segment whole({}, [&](const pb::FileName&) { return File::open(segment); });
     return write_as_delta(whole, bounds, node.store.open_segment(command.update().base()), command.update(),
                           std::move(out), [&] { task.check(); });

@@ -33,7 +33,7 @@ pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
     fail(Fault::kUsage, "the segment has no part {}", request.first());
   }
   return node.store.check_on_failure(request.name(), [&] {
-    return read_part_sizes(KeyFile(node.store.open(request.name())), request.first());
+    return read_part_sizes(KeyFile(node.store.open_keys(request.name())), request.first());
   });
 }
 

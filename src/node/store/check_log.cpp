@@ -45,10 +45,17 @@ InodeStatus InodeStatus::of(std::span<const Path> paths) {
     const int64_t tick_ms = inode.st_mtim.tv_nsec == 0 ? 2000 : 20;  // of the file system's clock, at most
     if (std::abs(now_ms - written_ms) <= tick_ms) return {0, now_ms};
     oldest_ms = std::min(oldest_ms, written_ms);
+    if (inode.st_nlink > 1) inode.st_ctim = {};  // which moves whenever another of its names does
     append(words, inode.st_dev, inode.st_ino, inode.st_size, inode.st_mtim.tv_sec, inode.st_mtim.tv_nsec,
            inode.st_ctim.tv_sec, inode.st_ctim.tv_nsec);
   }
   return {checksum(bytes_of(words)), oldest_ms};
+}
+
+void InodeStatus::backdate(const File& draft) {
+  const DiskCall call(draft.path());
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {(unix_ms() / 1000) - 3, 1}}};
+  ::futimens(draft.descriptor(), times.data());
 }
 
 CheckLog::CheckLog(Path path, Clocks clocks) : path_(std::move(path)), clocks_(std::move(clocks)) {

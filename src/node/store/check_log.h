@@ -15,9 +15,12 @@ namespace prefixsort {
 constexpr int64_t kCheckPeriodMs = 24 * 3600'000;
 constexpr int64_t kLongestCheckPeriodMs = 7 * kCheckPeriodMs;
 
-// What the inodes of a stored file say. Any write, rename or copy gives another hash.
+// What the inodes of a stored file say. Any write or copy gives another hash, and so does a rename, except
+// of a bundle.
 struct InodeStatus {
   static InodeStatus of(std::span<const Path> paths);
+  // Sets a finished draft's time back by a few seconds, so that it has a hash at once.
+  static void backdate(const File& draft);
 
   uint64_t hash = 0;  // 0 if a file is gone, or so new that one more write might leave its times as they are
   int64_t written_unix_ms = 0;

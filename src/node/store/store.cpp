@@ -1,5 +1,6 @@
 #include "node/store/store.h"
 
+#include "base/disk_call.h"
 #include "base/log.h"
 
 namespace prefixsort {
@@ -8,6 +9,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kInventoryPageBytes = 1 << 20;
+constexpr uint64_t kSmallFileBytes = 512 << 10;  // stays cached, since the next commit may read it
 
 void move_file(const Path& from, const Path& to) {
   std::error_code error;
@@ -21,7 +23,29 @@ void refuse_if_open(const pb::FileInfo& info) {
   if (info.source().open()) fail(Fault::kUnreachable, "the source is still being sorted");
 }
 
+// Returns false if the name is taken, or the file system has no links.
+bool try_to_link(const Path& from, const Path& to) {
+  const DiskCall call(to);
+  std::error_code error;
+  fs::create_hard_link(from, to, error);
+  return !error;
+}
+
+void copy_through(const Draft& draft, const File& from, const Path& to) {
+  const File copy = File::create(draft.path());
+  copy.write_at(0, from.read_at(0, from.size()));
+  copy.sync();
+  move_file(draft.path(), to);
+}
+
 }  // namespace
+
+LayerFigures Store::Stored::as_layer() const {
+  LayerFigures layer = figures;
+  layer.key = key();
+  layer.is_listed = !is_removed;
+  return layer;
+}
 
 std::optional<FileKey> Store::Stored::parent() const {
   if (!info.segment().has_parent()) return std::nullopt;
@@ -68,43 +92,87 @@ bool Store::is_cache_crowded() const {
   return crowds_cache(stored_bytes_, memory_bytes_);
 }
 
-void Store::publish(const Path& draft, const pb::FileName& name, bool replaces) {
-  if (name.kind() == pb::KIND_LAYER || name.kind() == pb::KIND_DAMAGED)
-    fail(Fault::kUsage, "that kind of file cannot be stored");
+void Store::publish(const Path& draft, const pb::FileName& name, Publishing how) {
+  if (publish_all(draft, {&name, 1}, how) == 0) fail_without_parent();
+}
+
+size_t Store::publish_all(const Path& draft, std::span<const pb::FileName> names, Publishing how) {
   disk_.check();
-  Stored stored{read_content(File::open(draft), name), to_text(name)};
   const File file = File::open(draft);
+  if (how.reads_back) InodeStatus::backdate(file);
   file.sync();
+  if (how.reads_back) file.drop_cache();
+  std::vector<Stored> arrivals;
+  for (const pb::FileName& name : names) {
+    if (name.kind() == pb::KIND_DAMAGED) fail(Fault::kUsage, "that kind of file cannot be stored");
+    if (how.reads_back) check_file(File::open(draft), published_name(name));
+    arrivals.push_back({read_content(File::open(draft), published_name(name))});
+    arrivals.back().is_removed = name.kind() == pb::KIND_LAYER;
+  }
   // A chunk is about to be sorted. The mirror reads a segment too, but has time to fetch it.
-  if (name.kind() != pb::KIND_CHUNK && is_cache_crowded()) file.drop_cache();
+  const bool is_small = file.size() < kSmallFileBytes;
+  if (names.front().kind() != pb::KIND_CHUNK && !is_small && is_cache_crowded()) file.drop_cache();
 
   const std::lock_guard lock(changing_);
-  if (replaces) listed(name);
-  const Stored* parent = find(stored.parent());
-  if (stored.parent() &&
-      (parent == nullptr || !parent->is_readable || !stored.fits(parent->info) || rests_on_itself(stored)))
-    fail(Fault::kMissing, "a delta's parent is not here");
-  const Stored old = files_.contains(to_key(name)) ? files_.at(to_key(name)) : Stored();
-  const bool is_in_place = old.file == stored.file;
+  std::erase_if(arrivals, [&](Stored& stored) { return !admits(stored, how.replaces); });
+  if (arrivals.empty()) return 0;
+  const uint64_t job = names.front().job();
+  const auto in_place = [&](const Stored& stored) {
+    const Stored* old = find(stored.key());
+    return old != nullptr && old->file == stored.file ? old : nullptr;
+  };
   // If the sync below failed, nothing would keep the parent of a delta that is listed as whole.
-  if (is_in_place && old.is_readable && !old.parent() && stored.parent()) {
-    stored.take(old.content());
-    return put(std::move(stored));
-  }
+  const auto yields_to_whole = [&](const Stored& stored) {
+    const Stored* old = in_place(stored);
+    return old != nullptr && old->is_readable && !old->parent() && stored.parent();
+  };
   try {
-    make_folder(folder_of(name.job()));
-    move_file(draft, path_of(stored));
-    sync_folder(folder_of(name.job()));
+    make_folder(folder_of(job));
+    for (const Stored& stored : arrivals) {
+      if (yields_to_whole(stored)) continue;
+      if (names.size() == 1) {
+        move_file(draft, path_of(stored));
+      } else if (!try_to_link(draft, path_of(stored))) {
+        copy_through(Draft(draft_path()), file, path_of(stored));
+      }
+    }
+    sync_folder(folder_of(job));
   } catch (const std::exception&) {
-    if (!is_in_place) try_to_delete(path_of(stored));
-    delete_folder_if_unused(name.job());
+    for (const Stored& stored : arrivals) {
+      if (in_place(stored) == nullptr) try_to_delete(path_of(stored));
+    }
+    delete_folder_if_unused(job);
     throw;
   }
-  stored.was_here_at_start = old.was_here_at_start;
-  put(std::move(stored));
-  if (!old.file.empty() && !is_in_place) try_to_delete(path_of(old));
-  delete_unused(old.parent());
+  for (Stored& stored : arrivals) {
+    const Stored old = files_.contains(stored.key()) ? files_.at(stored.key()) : Stored();
+    const bool is_in_place = old.file == stored.file;
+    if (yields_to_whole(stored)) {
+      stored.take(old.content());
+    } else if (how.reads_back) {
+      checks_.note_check(stored.key(), InodeStatus::of(paths_of(stored)));
+    }
+    stored.was_here_at_start = old.was_here_at_start;
+    if (stored.is_removed && !how.replaces) bare_layer_ms_ = steady_ms();
+    put(std::move(stored));
+    if (!old.file.empty() && !is_in_place) try_to_delete(path_of(old));
+    delete_unused(old.parent());
+  }
   delete_unused_layers();
+  return arrivals.size();
+}
+
+// Also settles its file's name. A layer that takes the place of a listed segment is listed too.
+bool Store::admits(Stored& stored, bool replaces) const {
+  const pb::FileName& name = stored.info.name();
+  const Stored* old = find(stored.key());
+  if (replaces && (old == nullptr || !old->is_readable))
+    fail(Fault::kMissing, "there is no {}", path_of(name).string());
+  stored.is_removed &= old == nullptr || old->is_removed;
+  stored.file = to_text(stored.is_removed ? as_kind(name, pb::KIND_LAYER) : name);
+  const Stored* parent = find(stored.parent());
+  return !stored.parent() ||
+         (parent != nullptr && parent->is_readable && stored.fits(parent->info) && !rests_on_itself(stored));
 }
 
 void Store::add_source(const pb::FileName& name, const pb::SourceMetadata& metadata,
@@ -176,7 +244,7 @@ void Store::sync_source(const pb::FileName& name) {
     for (size_t at = 0; at < source.sample->size(); at += kRecordBytes)
       writer.add_record(kSampleSection, std::string_view(*source.sample).substr(at, kRecordBytes));
     writer.finish();
-    publish(draft.path(), name, true);
+    publish(draft.path(), name, {.replaces = true});
   } catch (const Error& error) {
     // It is no copy yet, and on a full or failing disk will not become one. The job sorts it elsewhere.
     if (error.fault() == Fault::kDisk) give_up(name, "source_not_durable", error);
@@ -202,7 +270,9 @@ const Store::Stored* Store::find(const std::optional<FileKey>& key) const {
 const Store::Stored* Store::find_listed(const pb::FileName& name) const {
   const auto aside = set_aside_.find(to_key(name));
   const Stored* stored = find(aside != set_aside_.end() ? aside->second : to_key(published_name(name)));
-  return stored != nullptr && stored->listed_as == to_key(name) ? stored : nullptr;
+  if (stored == nullptr) return nullptr;
+  const bool serves_as_layer = name.kind() == pb::KIND_LAYER && stored->is_readable;
+  return stored->listed_as == to_key(name) || serves_as_layer ? stored : nullptr;
 }
 
 const Store::Stored& Store::listed(const pb::FileName& name) const {
@@ -257,6 +327,10 @@ File Store::open(const pb::FileName& name) const {
   return file;
 }
 
+std::unique_ptr<Medium> Store::open_keys(const pb::FileName& name) const {
+  return keys_in(open(name), published_name(name));
+}
+
 Segment Store::open_segment(const pb::FileName& name) const {
   const std::shared_lock lock(opening_);
   listed(name);
@@ -297,12 +371,40 @@ KeyList Store::sample_of(const pb::FileName& source) const {
   return KeyList(sample);
 }
 
-std::vector<pb::FileInfo> Store::layers_of(const pb::FileName& name) const {
+LayerStack Store::stack_of(const FileKey& top) const {
   const std::lock_guard lock(mutex_);
-  std::vector<pb::FileInfo> layers;
-  for (const Stored* layer = &listed(name); layer != nullptr; layer = find(layer->parent()))
-    layers.push_back(layer->listed_info());
-  return layers;
+  const Stored* layer = find(top);
+  if (layer == nullptr || !layer->is_readable)
+    fail(Fault::kMissing, "there is no {}", path_of(to_name(top)).string());
+  LayerStack stack;
+  for (; layer != nullptr; layer = find(layer->parent())) stack.push_back(layer->as_layer());
+  std::ranges::reverse(stack);
+  return stack;
+}
+
+std::vector<FileKey> Store::bases() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<FileKey> bases;
+  for (const auto& [key, stored] : files_) {
+    if (stored.is_readable && !stored.parent() && !deltas_on(key).empty()) bases.push_back(key);
+  }
+  return bases;
+}
+
+std::vector<LayerStack> Store::stacks_on(const FileKey& base) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<LayerStack> stacks;
+  LayerStack stack;
+  const std::function<void(const FileKey&)> climb = [&](const FileKey& key) {
+    const Stored* layer = find(key);
+    if (layer == nullptr || !layer->is_readable || stack.empty() == layer->parent().has_value()) return;
+    stack.push_back(layer->as_layer());
+    if (!layer->is_removed) stacks.push_back(stack);
+    std::ranges::for_each(deltas_on(key), std::cref(climb));
+    stack.pop_back();
+  };
+  climb(base);
+  return stacks;
 }
 
 bool Store::has_any(uint64_t job) const {
@@ -369,7 +471,7 @@ void Store::remove(const pb::DeleteFiles& order) {
       const std::lock_guard listing(mutex_);
       if (order.fence() != fence_) fail(Fault::kStale, "the order to delete rests on an old inventory");
       const Stored* stored = find_listed(name);
-      if (stored == nullptr) continue;
+      if (stored == nullptr || stored->listed_as != to_key(name)) continue;
       key = stored->key();
       files_.at(*key).is_removed = true;
       list(files_.at(*key));
@@ -424,6 +526,14 @@ void Store::delete_unused_layers() {
     if (stored.is_removed) layers.push_back(key);
   }
   for (const FileKey& key : layers) delete_unused(key);
+}
+
+void Store::delete_bare_layers(int64_t quiet_ms) {
+  const std::unique_lock lock(changing_, std::try_to_lock);
+  if (!lock || bare_layer_ms_ > steady_ms() - quiet_ms) return;
+  bare_layer_ms_ = INT64_MAX;
+  holds_unused_layers_ = true;
+  delete_unused_layers();
 }
 
 // Only an empty one: it may hold a file that someone has just put back, or that is no node's.

@@ -65,9 +65,18 @@ class Store {
   bool is_cache_crowded() const;
   Path path_of(const pb::FileName& name) const;
 
-  // Makes a draft durable under its name. A delta throws kMissing unless its parent is here. So does a draft
-  // that `replaces` a file that is gone.
-  void publish(const Path& draft, const pb::FileName& name, bool replaces = false);
+  struct Publishing {
+    bool replaces;    // another form of the same keys, which must still be here
+    bool reads_back;  // from the disk, which counts as a check. Another copy may be given up for this one
+  };
+  // Makes a draft durable under its name. A delta throws kMissing unless its parent is here.
+  void publish(const Path& draft, const pb::FileName& name, Publishing how = {});
+  // The same for the members of a bundle, of one job. It leaves out those whose parents are not here, and
+  // returns how many it has taken.
+  size_t publish_all(const Path& draft, std::span<const pb::FileName> names, Publishing how);
+  // A layer that is published waits for the delta that is to rest on it. This deletes those that still
+  // do, unless one has come within that time.
+  void delete_bare_layers(int64_t quiet_ms);
   // Takes runs that can be read at once. They count as a copy only after `sync_source`, which fails
   // if one of their `write_backs` has.
   using WriteBacks = std::vector<std::shared_future<void>>;
@@ -78,15 +87,20 @@ class Store {
   void sync_source(const pb::FileName& name);
   void remove(const pb::DeleteFiles& order);
 
-  // These throw kMissing.
+  // These throw kMissing. A layer's name also stands for a segment that is still listed.
   pb::Receipt receipt(const pb::FileName& name) const;  // without the node
   pb::FileInfo info(const pb::FileName& name) const;
   File open(const pb::FileName& name) const;
+  std::unique_ptr<Medium> open_keys(const pb::FileName& name) const;  // of a key file
   Segment open_segment(const pb::FileName& name) const;
   SourceRuns open_runs(const pb::FileName& source) const;
   KeyList sample_of(const pb::FileName& source) const;  // empty up to release 0.7.0
-  // The file itself, and then each parent of a delta, under the name that it has here.
-  std::vector<pb::FileInfo> layers_of(const pb::FileName& name) const;
+  LayerStack stack_of(const FileKey& top) const;
+
+  // The whole files that deltas rest on, and the stacks of the listed segments that need one, itself
+  // included.
+  std::vector<FileKey> bases() const;
+  std::vector<LayerStack> stacks_on(const FileKey& base) const;
 
   bool has_any(uint64_t job) const;
   std::vector<pb::FileName> names() const;
@@ -161,6 +175,7 @@ class Store {
     FileKey key() const { return to_key(info.name()); }
     std::optional<FileKey> parent() const;
     pb::FileInfo listed_info() const;
+    LayerFigures as_layer() const;
     bool is_nameless() const { return info.name().kind() == pb::KIND_DAMAGED; }
     const Content& content() const { return *this; }
     void take(Content content) { static_cast<Content&>(*this) = std::move(content); }
@@ -202,6 +217,7 @@ class Store {
   bool needs_all_layers() const;
 
   // These need `changing_`.
+  bool admits(Stored& stored, bool replaces) const;
   void put(Stored stored);
   void put_unasked(Stored stored);
   void set_aside(const FileKey& key);
@@ -234,6 +250,7 @@ class Store {
   // The size and time of each file that is not a copy, when `rescan` last looked at it. Only that uses it.
   std::map<Path, std::string> looked_at_;
   bool holds_unused_layers_ = true;
+  int64_t bare_layer_ms_ = INT64_MAX;  // when the last came, if one may be here
   uint64_t stored_bytes_ = 0;
   const uint64_t memory_bytes_ = usable_memory_bytes();
   uint64_t version_ = 1;

@@ -160,7 +160,8 @@ void Store::check_changed(uint64_t job) {
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [key, stored] : files_of(job)) {
-      if (!stored.is_damaged) sound.emplace_back(key, paths_of(stored), stored.info.bytes());
+      if (!stored.is_damaged)
+        sound.emplace_back(key, paths_of(stored), stored.info.bytes() + stored.others_bytes);
     }
   }
   for (const auto& [key, paths, listed_bytes] : sound) {

@@ -4,7 +4,8 @@
 #include <charconv>
 #include <span>
 
-#include "delta/removed_spans.h"
+#include "delta/bundle.h"
+#include "delta/segment.h"
 #include "exchange/recovery/recovery_file.h"
 #include "load/chunk_file.h"
 
@@ -40,10 +41,12 @@ Content content_of(const KeyFile& keys, const Path& path, uint64_t bytes, const 
     content.parent_keys =
         info.segment().kept().keys() + SpanReader(keys, kEnd).removed_below(kEnd) - keys.keys();
   }
+  if (name.kind() == pb::KIND_SEGMENT) content.figures = figures_of(keys, info.segment());
+  content.others_bytes = bytes - keys.bytes();
   content.runs = {info.bytes(), info.runs_digest()};
   info.clear_runs_digest();
   *info.mutable_name() = name;
-  info.set_bytes(content.runs.bytes + bytes);
+  info.set_bytes(content.runs.bytes + bytes - content.others_bytes);
   return content;
 }
 
@@ -110,7 +113,7 @@ bool Content::has_unproven_runs() const {
 }
 
 bool Content::has_form_of(const Content& other) const {
-  return info.bytes() == other.info.bytes() &&
+  return info.bytes() == other.info.bytes() && others_bytes == other.others_bytes &&
          to_key(info.segment().parent()) == to_key(other.info.segment().parent());
 }
 
@@ -124,7 +127,7 @@ Content read_content(File file, const pb::FileName& name) {
   if (is_chunk(file, name)) return content_of_chunk(file, name);
   const Path path = file.path();
   const uint64_t bytes = file.size();
-  return content_of(KeyFile(std::move(file)), path, bytes, name);
+  return content_of(KeyFile(keys_in(std::move(file), name)), path, bytes, name);
 }
 
 Content check_content(std::vector<File> files, const pb::FileName& name) {
@@ -136,7 +139,7 @@ Content check_content(std::vector<File> files, const pb::FileName& name) {
   }
   const Path path = file.path();
   const uint64_t bytes = file.size();
-  const KeyFile keys(std::move(file));
+  const KeyFile keys(keys_in(std::move(file), name));
   keys.check();
   Content content = content_of(keys, path, bytes, name);
   content.are_runs_read = content.has_unproven_runs();
@@ -155,21 +158,22 @@ Content check_content(std::vector<File> files, const pb::FileName& name) {
   return content;
 }
 
-void check_file(File file, pb::Kind kind) {
-  if (kind == pb::KIND_CHUNK) return check_chunk(std::move(file));
-  KeyFile(std::move(file)).check();
+void check_file(File file, const pb::FileName& name) {
+  if (name.kind() == pb::KIND_CHUNK) return check_chunk(std::move(file));
+  KeyFile(keys_in(std::move(file), name)).check();
 }
 
-void check_written(File file, pb::Kind kind) {
-  file.sync();
-  file.drop_cache();
-  check_file(std::move(file), kind);
+std::unique_ptr<Medium> keys_in(File file, const pb::FileName& name) {
+  return name.kind() == pb::KIND_SEGMENT ? open_member(std::move(file), name.id())
+                                         : medium_of(std::move(file));
 }
 
 bool have_same_keys(const pb::FileInfo& one, const pb::FileInfo& other) {
   return digest_of(one) == digest_of(other) && one.has_covers() == other.has_covers() &&
          std::ranges::equal(one.covers().stretches(), other.covers().stretches());
 }
+
+void fail_without_parent() { fail(Fault::kMissing, "a delta's parent is not here"); }
 
 void fail_on_other_runs(const Path& source) {
   fail(Fault::kCorrupt, "the runs beside {} are not those that it lists", source.string());

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "delta/compaction.h"
 #include "format/key_file.h"
 #include "protocol/ids.h"
 
@@ -36,6 +37,8 @@ struct Content {
   pb::FileInfo info;
   RunsMark runs;                         // of a source
   bool are_runs_read = false;            // their keys have added up to the source's totals
+  LayerFigures figures;                  // of a segment
+  uint64_t others_bytes = 0;             // in its bundle
   uint64_t parent_keys = 0;              // of a delta
   std::optional<uint64_t> wrong_parent;  // the digest of one with which its keys did not add up
 
@@ -51,15 +54,16 @@ struct Content {
 Content read_content(File file, const pb::FileName& name);
 // Reads every byte of a file, and of a source's runs after it. Throws kCorrupt.
 Content check_content(std::vector<File> files, const pb::FileName& name);
-// Reads every byte of a file of the given kind against its checksums. Throws kCorrupt.
-void check_file(File file, pb::Kind kind);
-// The same for a new file, as its disk has it. Another copy may be given up for this one.
-void check_written(File file, pb::Kind kind);
+// Reads every byte of a file against its checksums. Throws kCorrupt.
+void check_file(File file, const pb::FileName& name);
+// The bytes of a key file, which for a segment may be a part of a bundle.
+std::unique_ptr<Medium> keys_in(File file, const pb::FileName& name);
 
 // Whether they agree in their digests and, if they are recovery files, in the sources that they cover.
 bool have_same_keys(const pb::FileInfo& one, const pb::FileInfo& other);
 
 [[noreturn]] void fail_on_other_keys(const Path& path);
+[[noreturn]] void fail_without_parent();
 [[noreturn]] void fail_on_other_runs(const Path& source);
 
 }  // namespace prefixsort

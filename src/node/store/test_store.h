@@ -31,7 +31,7 @@ class VersionedStore {
       prefixsort::flatten(store_->open_segment(name_of(version)), KeyModel::none(),
                           medium_of(File::create(whole.path())), [] {});
     });
-    store_->publish(whole.path(), name_of(version), true);
+    store_->publish(whole.path(), name_of(version), {.replaces = true});
   }
 
   void remove(const pb::FileName& name) const {

@@ -1,5 +1,6 @@
 #include "node/uploads/file_service.h"
 
+#include "exchange/recovery/recovery_file.h"
 #include "load/stall_watch.h"
 #include "node/copies/repairing.h"
 #include "node/owner/compactor.h"
@@ -27,39 +28,7 @@ void write_page(NodeContext& node, const pb::WriteFile& request, std::string_vie
   }
 }
 
-// Passes a key file to an upload as it is written.
-class UploadMedium : public Medium {
- public:
-  explicit UploadMedium(OutgoingFile& upload) : upload_(upload) {}
-
-  const Path& path() const override { return path_; }
-  uint64_t size() const override { return 0; }
-  void read_at(uint64_t /*offset*/, char* /*out*/, size_t /*size*/) const override {
-    invariant(false, "an upload is only written");
-  }
-  void append(std::string_view bytes) override { upload_.append(bytes); }
-
- private:
-  OutgoingFile& upload_;
-  Path path_ = "(upload)";
-};
-
-// Sends a delta and all that it rests on as one whole file, and writes nothing to this node's disk.
-pb::Receipt send_flattened(NodeContext& node, Charge charge, const pb::CopyFile& command,
-                           const std::function<void()>& check) {
-  const Segment segment = node.store.open_segment(command.name());
-  OutgoingFile upload(node.network, command.target(), charge, check);
-  flatten(segment, node.rewrite_models.choose(command.name().job(), segment),
-          std::make_unique<UploadMedium>(upload), check);
-  pb::Receipt receipt = upload.seal(command.name());
-  pb::SegmentMetadata& metadata = *receipt.mutable_info()->mutable_segment() = segment.metadata();
-  metadata.clear_parent();
-  metadata.clear_parent_digest();
-  return receipt;
-}
-
 pb::Receipt copy_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
-  const pb::FileInfo info = node.store.info(command.name());
   // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
   std::optional<StallWatch> target;
   if (charge.counter == Counter::kLoad) target.emplace(node.network, std::vector{command.target()}, charge);
@@ -68,40 +37,50 @@ pb::Receipt copy_file(NodeContext& node, Charge charge, const pb::CopyFile& comm
     if (target) target->check();
   };
   OutgoingFile upload(node.network, command.target(), charge, check, command.patience_ms());
-  File file = node.store.open(command.name());
-  command.name().kind() == pb::KIND_CHUNK ? upload.append_file(file)
-                                          : upload.append_key_file(std::move(file));
+  if (command.name().kind() == pb::KIND_CHUNK) {
+    upload.append_file(node.store.open(command.name()));
+    return upload.seal(command.name());
+  }
+  std::unique_ptr<Medium> stored = node.store.open_keys(command.name());
+  upload.append_key_file(*stored);
+  const pb::FileInfo info = read_metadata(KeyFile(std::move(stored)));  // of the form that was sent
   pb::Receipt receipt = upload.seal(command.name());
   if (info.has_segment()) *receipt.mutable_info()->mutable_segment() = info.segment();
   if (info.has_covers()) *receipt.mutable_info()->mutable_covers() = info.covers();
   return receipt;
 }
 
-// A target that lacks the delta's parent gets that first, which also serves the version that the parent is
-// of. If no version has it any more, the target gets the segment whole.
+bool has_layer(NodeContext& node, Charge charge, NodeId target, const FileKey& layer, const Task& task) {
+  pb::Request request;
+  *request.mutable_find_layer() = to_name(layer);
+  Calls calls(node.network, [&] { task.check(target); });
+  calls.start(0, target, request, {charge});
+  const std::optional<Error> error = calls.next().reply.error;
+  if (error && error->fault() != Fault::kMissing) throw Error(*error);
+  return !error;
+}
+
+// The target first gets the layers that it lacks, from the bottom up. Those that are listed here also serve
+// their own versions there. Either node may merge or drop layers meanwhile, so each step looks again.
 pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
-  const auto check = [&] { task.check(command.target()); };
-  try {
-    return copy_file(node, charge, command, task);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kMissing) throw;
-  }
-  const std::vector<pb::FileInfo> layers = node.store.layers_of(command.name());
-  const Charge whole{charge.job, Counter::kMirror};
-  if (layers.size() == 1 || layers[1].name().kind() == pb::KIND_LAYER) {
-    // Flattened here, the two copies are alike. But a last copy must also leave a disk that takes no writes.
+  constexpr int kMostSurprises = 3;
+  std::set<FileKey> sent;
+  for (int surprises = 0;;) {
+    const LayerStack stack = node.store.stack_of(to_key(command.name()));
+    size_t held = stack.size() - 1;
+    while (held > 0 && !has_layer(node, charge, command.target(), stack[held - 1].key, task)) --held;
+    pb::CopyFile lower = command;
+    *lower.mutable_name() =
+        as_kind(to_name(stack[held].key), stack[held].is_listed ? pb::KIND_SEGMENT : pb::KIND_LAYER);
     try {
-      flatten_stored(node, command.name(), check);
+      if (held + 1 == stack.size()) return copy_file(node, charge, command, task);
+      if (sent.contains(stack[held].key)) fail_without_parent();  // the target has dropped it again
+      copy_file(node, {charge.job, Counter::kMirror}, lower, task);
+      sent.insert(stack[held].key);
     } catch (const Error& error) {
-      if (error.fault() != Fault::kDisk) throw;
-      return send_flattened(node, whole, command, check);
+      if (error.fault() != Fault::kMissing || ++surprises == kMostSurprises) throw;
     }
-    return copy_stored_file(node, whole, command, task);
   }
-  pb::CopyFile parent = command;
-  *parent.mutable_name() = layers[1].name();
-  copy_stored_file(node, whole, parent, task);
-  return copy_file(node, charge, command, task);
 }
 
 }  // namespace
@@ -123,15 +102,12 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
   if (request.is_parcel()) {
     store_parcel(node, KeyFile(std::move(file)), request.name());
   } else {
-    check_written(std::move(file), request.name().kind());
+    node.store.publish(draft.path(), request.name(), {.reads_back = true});
     // With its model loaded, the next file of that table can come without.
-    if (request.name().kind() != pb::KIND_CHUNK) KeyFile(File::open(draft.path())).key_model();
-    node.store.publish(draft.path(), request.name());
+    if (request.name().kind() != pb::KIND_CHUNK) KeyFile(std::move(file)).key_model();
   }
-  pb::Receipt receipt = node.receipt(request.name());
+  pb::Receipt receipt = without_metadata(node.receipt(request.name()));
   limit_layers(node, request.name());
-  receipt.mutable_info()->clear_segment();
-  receipt.mutable_info()->clear_covers();
   return receipt;
 }
 

@@ -9,12 +9,14 @@ namespace {
 constexpr int64_t kProbeAfterMs = 5'000;
 constexpr int64_t kNodeIdleLimitMs = 600'000;
 constexpr int64_t kClientIdleLimitMs = 30'000;
+constexpr int64_t kCopyGapLimitMs = 20'000;  // between the layers of one segment
 
 }  // namespace
 
 void UploadWatch::note_page(uint64_t upload, const Incoming& call) {
   const std::lock_guard lock(mutex_);
   uploads_[upload] = {call.from, call.charge, call.connection, steady_ms(), steady_ms()};
+  if (call.charge.counter != Counter::kLoad) copied_ms_ = steady_ms();
 }
 
 void UploadWatch::forget(uint64_t upload) {
@@ -52,8 +54,10 @@ void UploadWatch::sweep() {
     }
   }
   for (const uint64_t id : orphans) uploads_.erase(id);
+  const bool copies_have_ended = steady_ms() - copied_ms_ > kCopyGapLimitMs;
   lock.unlock();
   for (const uint64_t id : orphans) drop_upload(node_, id);
+  if (copies_have_ended) node_.store.delete_bare_layers(kCopyGapLimitMs);
 }
 
 }  // namespace prefixsort

@@ -31,6 +31,7 @@ class UploadWatch {
   NodeContext& node_;
   std::mutex mutex_;
   std::map<uint64_t, Upload> uploads_;
+  int64_t copied_ms_ = 0;  // when a node last sent a page
 };
 
 }  // namespace prefixsort

@@ -1,0 +1,80 @@
+#include "delta/bundle.h"
+
+#include "format/record_file.h"
+
+namespace prefixsort {
+
+using namespace key_file_layout;
+
+namespace {
+
+void require_within(const Medium& medium, uint64_t offset, size_t size) {
+  if (offset > medium.size() || size > medium.size() - offset)
+    fail(Fault::kCorrupt, "{} is cut short", medium.path().string());
+}
+
+class MemberMedium : public Medium {
+ public:
+  MemberMedium(std::unique_ptr<Medium> bundle, const Slot& slot) : bundle_(std::move(bundle)), slot_(slot) {}
+
+  const Path& path() const override { return bundle_->path(); }
+  uint64_t size() const override { return slot_.bytes; }
+  void read_at(uint64_t offset, char* out, size_t size) const override {
+    require_within(*this, offset, size);
+    bundle_->read_at(slot_.offset + offset, out, size);
+  }
+  void append(std::string_view /*bytes*/) override { invariant(false, "a bundle is written whole"); }
+
+ private:
+  std::unique_ptr<Medium> bundle_;
+  Slot slot_;
+};
+
+class StringMedium : public Medium {
+ public:
+  explicit StringMedium(std::string& bytes) : bytes_(bytes) {}
+
+  const Path& path() const override { return path_; }
+  uint64_t size() const override { return bytes_.size(); }
+  void read_at(uint64_t offset, char* out, size_t size) const override {
+    require_within(*this, offset, size);
+    bytes_.copy(out, size, offset);
+  }
+  void append(std::string_view bytes) override { bytes_ += bytes; }
+
+ private:
+  std::string& bytes_;
+  Path path_ = "(a new delta)";
+};
+
+}  // namespace
+
+void write_bundle(const std::map<uint64_t, std::string>& members, File out) {
+  if (members.size() == 1) return out.write_at(0, members.begin()->second);
+  KeyFileWriter bundle(std::move(out), {}, KeyModel::none());
+  std::string ids;
+  for (const auto& [id, member] : members) {
+    bundle.add_record(Section::kOrder, member);
+    ids += bytes_of(id);
+  }
+  bundle.add_record(Section::kParts, ids);
+  bundle.finish();
+}
+
+std::unique_ptr<Medium> open_member(File file, uint64_t id) {
+  std::unique_ptr<Medium> medium = medium_of(std::move(file));
+  const RecordFile bundle(*medium);
+  if (bundle.footer().slots[list_of(Section::kMetadata)] > 0) return medium;
+  const std::string record = bundle.record(list_of(Section::kParts), 0);
+  ByteReader ids(record);
+  for (uint64_t number = 0; !ids.done(); ++number) {
+    if (take_record<uint64_t>(ids) != id) continue;
+    const Slot slot = bundle.slot(list_of(Section::kOrder), number);
+    return std::make_unique<MemberMedium>(std::move(medium), slot);
+  }
+  fail(Fault::kCorrupt, "{} does not hold the keys that its name stands for", medium->path().string());
+}
+
+std::unique_ptr<Medium> medium_in(std::string& bytes) { return std::make_unique<StringMedium>(bytes); }
+
+}  // namespace prefixsort

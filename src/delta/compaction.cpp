@@ -1,0 +1,106 @@
+#include "delta/compaction.h"
+
+#include <algorithm>
+#include <set>
+
+namespace prefixsort {
+namespace {
+
+using Layers = std::span<const LayerFigures>;
+
+uint64_t removed_keys(Layers stack, size_t at) {
+  return stack[at - 1].keys + stack[at].own_keys - stack[at].keys;
+}
+uint64_t changed_keys(Layers stack, size_t at) { return stack[at].own_keys + removed_keys(stack, at); }
+
+// The lowest delta that is *ripe* for flattening, or the stack's size. Up to it, so large a part of the base
+// has changed.
+size_t first_ripe(Layers stack, uint64_t part = 8) {
+  uint64_t changed = 0;
+  for (size_t at = 1; at < stack.size(); ++at) {
+    changed += changed_keys(stack, at);
+    const bool rests_on_old = at > 1 && std::ranges::any_of(stack.first(at), &LayerFigures::is_old);
+    if (part * changed > stack[0].keys || rests_on_old) return at;
+  }
+  return stack.size();
+}
+
+// Deltas that should be one.
+struct Tier {
+  size_t begin;
+  size_t end;
+  uint64_t changed;
+};
+
+// From the bottom up, so that a new delta does not change what is due below it, unless it joins that. No
+// merge passes the first ripe delta: all later versions must rest on it, to share the base that it becomes.
+std::vector<Tier> tiers_of(Layers stack, bool at_any_size) {
+  constexpr uint64_t kRatio = 2;
+  constexpr uint64_t kFewKeys = 64;  // which cost less to write again than a layer does to open
+  const size_t ripe = first_ripe(stack);
+  std::vector<Tier> tiers;
+  for (size_t at = 1; at < stack.size(); ++at) {
+    Tier tier{at, at + 1, changed_keys(stack, at)};
+    for (; !tiers.empty() && tier.changed > 0; tiers.pop_back()) {
+      const Tier& lower = tiers.back();
+      if (lower.end - 1 == ripe || stack[lower.begin].is_old || stack[at].is_old) break;
+      if (!at_any_size && lower.changed > (kRatio * tier.changed) + kFewKeys) break;
+      tier = {lower.begin, tier.end, lower.changed + tier.changed};
+    }
+    tiers.push_back(tier);
+  }
+  return tiers;
+}
+
+// At least so many.
+uint64_t keys_left_of_base(Layers stack) {
+  uint64_t keys = stack[0].keys;
+  for (size_t at = 1; at < stack.size(); ++at) keys -= std::min(keys, removed_keys(stack, at));
+  return keys;
+}
+
+// Whether flattening the top of `stack` would store the base's keys twice, since `other` goes on reading them
+// there. The pieces of a range that was split do not hold each other up.
+bool holds_up(Layers other, Layers stack) {
+  if (other.size() >= stack.size() && other[stack.size() - 1].key == stack.back().key) return false;
+  const bool is_below = other.size() < stack.size() && stack[other.size() - 1].key == other.back().key;
+  return is_below || keys_left_of_base(other) + keys_left_of_base(stack) > stack[0].keys;
+}
+
+}  // namespace
+
+size_t deltas_to_merge(Layers stack, bool at_any_size) {
+  const std::vector<Tier> tiers = tiers_of(stack, at_any_size);
+  const size_t deltas = tiers.empty() ? 0 : tiers.back().end - tiers.back().begin;
+  return deltas > 1 ? deltas : 0;
+}
+
+std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
+  constexpr size_t kManyLayers = 8;
+  std::set<FileKey> covered;  // a stack that ends there is the start of another
+  for (const Layers stack : stacks) {
+    for (const LayerFigures& layer : stack.first(stack.size() - 1)) covered.insert(layer.key);
+  }
+  std::vector<Compaction> plan;
+  const auto add = [&](const Compaction& one) {
+    if (std::ranges::count(plan, one.layer, &Compaction::layer) == 0) plan.push_back(one);
+  };
+  for (const Layers stack : stacks) {
+    if (covered.contains(stack.back().key)) continue;
+    // As high up as it can be, since that takes the most changes in.
+    const size_t ripe = first_ripe(stack);
+    size_t end = ripe;
+    while (end < stack.size() &&
+           std::ranges::none_of(stacks, [&](Layers other) { return holds_up(other, stack.first(end + 1)); }))
+      ++end;
+    const size_t flattened = end > ripe ? end : 0;
+    if (flattened > 0) add({stack[end - 1].key, true, first_ripe(stack, 4) < end});
+    for (const Tier& tier : tiers_of(stack, false)) {
+      if (tier.end - tier.begin > 1 && tier.end > flattened)
+        add({stack[tier.end - 1].key, false, stack.size() > kManyLayers});
+    }
+  }
+  return plan;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,99 @@
+#include <gtest/gtest.h>
+
+#include "delta/bundle.h"
+#include "node/store/test_store.h"
+
+namespace prefixsort {
+namespace {
+
+pb::FileName member(uint64_t id) { return file_name(2, pb::KIND_SEGMENT, id); }
+
+// A delta of version 1 that adds one key.
+std::string delta_with(const VersionedStore& store, const std::string& key, uint64_t parent = 1) {
+  std::string bytes;
+  KeyFileWriter file(medium_in(bytes), {}, KeyModel::none());
+  file.add({key});
+  Totals totals = to_totals(store->info(VersionedStore::name_of(1)).segment().kept());
+  totals.add(key, 1);
+  pb::SegmentMetadata metadata;
+  *metadata.mutable_kept() = to_message(totals);
+  *metadata.mutable_parent() = VersionedStore::name_of(parent);
+  finish_segment(file, metadata);
+  return bytes;
+}
+
+// The last member has no parent.
+size_t add_bundle(const VersionedStore& store) {
+  const Draft draft(store->draft_path());
+  write_bundle({{1, delta_with(store, "one")}, {2, delta_with(store, "two")}, {3, delta_with(store, "x", 9)}},
+               File::create(draft.path()));
+  return store->publish_all(draft.path(), std::array{member(1), member(2), member(3)}, {.reads_back = true});
+}
+
+std::string last_key(const VersionedStore& store, uint64_t id) {
+  const Segment segment = store->open_segment(member(id));
+  SegmentCursor keys(segment, {"a"});
+  return keys.next() ? std::string(keys.entry().key) : "";
+}
+
+TEST(StoreBundle, MembersShareAFileAndComeAndGoAlone) {
+  VersionedStore store;
+  store.add_whole(1);
+  EXPECT_EQ(add_bundle(store), 2);
+  EXPECT_TRUE(std::filesystem::equivalent(store->path_of(member(1)), store->path_of(member(2))));
+  EXPECT_EQ(last_key(store, 1), "one");
+  EXPECT_EQ(store->info(member(2)).bytes(), delta_with(store, "two").size());
+  store.remove(member(1));
+  store.restart();
+  store->rescan();
+  store->check(member(2));
+  EXPECT_EQ(store.on_disk(), (std::set<std::string>{"1/segment-51-0", "2/segment-2-0"}));
+  EXPECT_EQ(last_key(store, 2), "two");
+}
+
+TEST(StoreBundle, DamageCostsOneMemberWhichCanBeStoredAgain) {
+  const VersionedStore store;
+  store.add_whole(1);
+  add_bundle(store);
+  File::open_for_writing(store->path_of(member(2))).write_at(8, "rot");
+  store->check(member(2), true);
+  EXPECT_THROW(store->check(member(1), true), Error);
+  EXPECT_EQ(store.listed(pb::KIND_DAMAGED).size(), 1);
+  EXPECT_EQ(add_bundle(store), 2);
+  EXPECT_TRUE(store.listed(pb::KIND_DAMAGED).empty());
+  EXPECT_EQ(last_key(store, 1) + last_key(store, 2), "onetwo");
+}
+
+TEST(StoreBundle, IsNotTakenUnderTheNameOfAStranger) {
+  VersionedStore store;
+  store.add_whole(1);
+  add_bundle(store);
+  std::filesystem::copy_file(store->path_of(member(1)), store->path_of(member(7)));
+  store.restart();
+  EXPECT_THROW(store->open_segment(member(7)), Error);
+}
+
+TEST(StoreLayers, OneThatIsSentWaitsForItsDelta) {
+  const VersionedStore source;
+  source.add_whole(1);
+  const VersionedStore store;
+  const auto send_layer = [&] {
+    const Draft draft(store->draft_path());
+    std::filesystem::copy_file(source->path_of(VersionedStore::name_of(1)), draft.path());
+    store->publish(draft.path(), as_kind(VersionedStore::name_of(1), pb::KIND_LAYER));
+  };
+  send_layer();
+  store->delete_bare_layers(0);
+  EXPECT_TRUE(store.on_disk().empty());
+  send_layer();
+  store->delete_bare_layers(3600'000);
+  store.add_delta(2);
+  store->delete_bare_layers(0);
+  EXPECT_TRUE(store.reads_right(2));
+  store.add_whole(1);
+  send_layer();
+  EXPECT_TRUE(store.reads_right(1));
+}
+
+}  // namespace
+}  // namespace prefixsort
