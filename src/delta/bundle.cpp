@@ -13,21 +13,22 @@ void require_within(const Medium& medium, uint64_t offset, size_t size) {
     fail(Fault::kCorrupt, "{} is cut short", medium.path().string());
 }
 
-class MemberMedium : public Medium {
+class PartMedium : public Medium {
  public:
-  MemberMedium(std::unique_ptr<Medium> bundle, const Slot& slot) : bundle_(std::move(bundle)), slot_(slot) {}
+  PartMedium(std::shared_ptr<const Medium> whole, Extent extent)
+      : whole_(std::move(whole)), extent_(extent) {}
 
-  const Path& path() const override { return bundle_->path(); }
-  uint64_t size() const override { return slot_.bytes; }
+  const Path& path() const override { return whole_->path(); }
+  uint64_t size() const override { return extent_.end - extent_.begin; }
   void read_at(uint64_t offset, char* out, size_t size) const override {
     require_within(*this, offset, size);
-    bundle_->read_at(slot_.offset + offset, out, size);
+    whole_->read_at(extent_.begin + offset, out, size);
   }
-  void append(std::string_view /*bytes*/) override { invariant(false, "a bundle is written whole"); }
+  void append(std::string_view /*bytes*/) override { invariant(false, "a part is only read"); }
 
  private:
-  std::unique_ptr<Medium> bundle_;
-  Slot slot_;
+  std::shared_ptr<const Medium> whole_;
+  Extent extent_;
 };
 
 class StringMedium : public Medium {
@@ -70,9 +71,13 @@ std::unique_ptr<Medium> open_member(File file, uint64_t id) {
   for (uint64_t number = 0; !ids.done(); ++number) {
     if (take_record<uint64_t>(ids) != id) continue;
     const Slot slot = bundle.slot(list_of(Section::kOrder), number);
-    return std::make_unique<MemberMedium>(std::move(medium), slot);
+    return medium_within(std::move(medium), {slot.offset, slot.offset + slot.bytes});
   }
   fail(Fault::kCorrupt, "{} does not hold the keys that its name stands for", medium->path().string());
+}
+
+std::unique_ptr<Medium> medium_within(std::shared_ptr<const Medium> whole, Extent extent) {
+  return std::make_unique<PartMedium>(std::move(whole), extent);
 }
 
 std::unique_ptr<Medium> medium_in(std::string& bytes) { return std::make_unique<StringMedium>(bytes); }

@@ -18,7 +18,9 @@ void write_bundle(const std::map<uint64_t, std::string>& members, File out);
 // The member with this id if the file is a bundle, and otherwise all of the file. Throws kCorrupt.
 std::unique_ptr<Medium> open_member(File file, uint64_t id);
 
-// For a key file in memory. The bytes must outlive it.
+// For a key file that is a stretch of something larger.
+std::unique_ptr<Medium> medium_within(std::shared_ptr<const Medium> whole, Extent extent);
+// For one in memory. The bytes must outlive it.
 std::unique_ptr<Medium> medium_in(std::string& bytes);
 
 }  // namespace prefixsort

@@ -1,12 +1,6 @@
 #include "delta/dropped_keys.h"
 
 namespace prefixsort {
-namespace {
-
-Hash128 hash_of(const CountedHash& key) { return key.hash; }
-uint64_t bit_of(Hash128 hash) { return uint64_t{1} << (hash >> 122); }
-
-}  // namespace
 
 // 63 bits fill nine bytes of a varint.
 void send_dropped(const KeyFile& dropped, const Bounds& bounds, PacketWriter& out) {
@@ -30,21 +24,11 @@ void receive_dropped(PacketReader& reply, SpillBuffer& hashes) {
 }
 
 DroppedKeysCursor::DroppedKeysCursor(SegmentCursor& base, std::span<CountedHash> dropped, KeyHasher& hasher)
-    : base_(base),
-      hasher_(hasher),
-      dropped_(dropped),
-      filter_(std::bit_ceil(dropped_.size())),
-      has_next_(base.next()),
-      text_(32 << 10) {
-  std::ranges::sort(dropped_, {}, hash_of);
-  for (const CountedHash& key : dropped_) filter_[key.hash & (filter_.size() - 1)] |= bit_of(key.hash);
-}
+    : base_(base), hasher_(hasher), dropped_(dropped), has_next_(base.next()), text_(32 << 10) {}
 
 uint64_t DroppedKeysCursor::count_of(Hash128 hash) const {
   uint64_t count = 0;
-  if ((filter_[hash & (filter_.size() - 1)] & bit_of(hash)) == 0) [[likely]]
-    return count;
-  for (const CountedHash& key : std::ranges::equal_range(dropped_, hash, {}, hash_of)) count += key.count;
+  for (const CountedHash& key : dropped_.find(hash)) count += key.count;
   return count;
 }
 

@@ -31,9 +31,8 @@ class DroppedKeysCursor {
 
   SegmentCursor& base_;
   KeyHasher& hasher_;
-  std::span<CountedHash> dropped_;  // ascending
-  std::vector<uint64_t> filter_;    // a bit for the end of each
-  bool has_next_;                   // the base stands on a key that is in no batch yet
+  HashList dropped_;
+  bool has_next_;  // the base stands on a key that is in no batch yet
   std::vector<char> text_;
   std::array<Entry, KeyHasher::kBatchKeys> entries_;
   std::array<uint64_t, KeyHasher::kBatchKeys> counts_{};

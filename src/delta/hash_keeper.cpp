@@ -1,7 +1,6 @@
 #include "delta/hash_keeper.h"
 
 #include "base/log.h"
-#include "delta/sieve.h"
 
 namespace prefixsort {
 namespace {
@@ -36,8 +35,7 @@ std::shared_ptr<const KeptHashes> HashKeeper::find(uint64_t table, uint64_t job)
   lock.unlock();
   try {
     auto kept = std::make_shared<const KeptHashes>(path_of(table));
-    const bool fits = Sieve::memory_bytes(kept->header().entries()) <= options_.most_sieve_bytes;
-    return fits && kept->header().job() == job ? kept : nullptr;
+    return kept->header().job() == job ? kept : nullptr;
   } catch (const std::exception& error) {
     log("hashes_not_used", "{}", error.what());
     return nullptr;
@@ -96,20 +94,27 @@ void HashKeeper::write(const Source& source, pb::KeptHeader header) {
     header.set_job(job);
     if (source.extends) totals += to_totals(header.totals());
   }
+  const bool appends = earlier && !earlier->is_worn();
+  const Path draft = draft_path();
+  if (appends) std::filesystem::rename(path, draft);
   discard(source.table);
-  // Short keys are not worth their hashes, and a table's room on the disk comes first.
+  // Short keys are not worth their hashes, and the room to sort these keys again comes first.
   const uint64_t bytes = totals.keys * sizeof(Hash128);
   if (header.secret().empty() || totals.bytes <= 2 * bytes ||
-      Sieve::memory_bytes(totals.keys) > options_.most_sieve_bytes ||
-      std::filesystem::space(options_.folder.parent_path()).available < totals.bytes + bytes)
-    return;
+      std::filesystem::space(options_.folder.parent_path()).available < source.totals.bytes + bytes)
+    return remove_quietly(draft);
   header.set_table(source.table);
   *header.mutable_totals() = to_message(totals);
   std::filesystem::create_directory(options_.folder);
-  const Path draft = draft_path();
-  write_kept_hashes(earlier ? &*earlier : nullptr, source.runs, header, options_.create(draft), [&] {
+  const auto check = [&] {
     if (is_stopping_) fail(Fault::kCancelled, "the node is stopping");
-  });
+  };
+  if (appends) {
+    append_kept_hashes(*earlier, source.runs, header, draft, check);
+  } else {
+    write_kept_hashes(earlier ? &*earlier : nullptr, source.runs, header, options_.create(draft), check,
+                      options_.budget.merge_bytes);
+  }
   std::filesystem::rename(draft, path);
   const std::lock_guard lock(mutex_);
   jobs_[source.table] = job;

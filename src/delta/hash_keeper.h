@@ -24,7 +24,6 @@ class HashKeeper {
   };
   struct Options {
     Path folder;
-    uint64_t most_sieve_bytes = 0;
     SpillBudget& budget;  // pays for the writing
     std::function<File(const Path&)> create;
   };

@@ -51,28 +51,44 @@ void for_each_batch(std::string_view text, Take take) {
   }
 }
 
+// Until `take` returns false.
+void for_each_read(LineReader& input, const std::function<bool(std::string_view lines)>& take) {
+  std::string text(kMaxKeyBytes + 1 + kScanStepBytes, '\0');
+  while (const size_t size = input.read(text.data(), kMaxKeyBytes + 1)) {
+    if (!take({text.data(), size})) return;
+  }
+}
+
+// Moves them to `end`, and returns the new end.
+size_t move_lines(std::span<char> lines, std::span<const KeyRef> keys, size_t end) {
+  for (const KeyRef& key : keys) {
+    std::memmove(&lines[end], &lines[key.offset], key.length + 1);
+    end += key.length + 1;
+  }
+  return end;
+}
+
 // Whether nine in ten keys of some stretch within the first bytes are known. Nothing if there are too few.
 std::optional<bool> starts_with_known_keys(const KeptHashes& kept, std::span<const uint64_t> sample,
                                            LineReader& input, uint64_t first_bytes) {
   KeyHasher hasher(kept.header().secret());
-  std::string text(kMaxKeyBytes + 1 + kScanStepBytes, '\0');
   std::set<uint64_t> tried;  // a key that repeats says no more
   std::optional<bool> verdict;
-  for (uint64_t bytes = 0; !verdict.has_value() || bytes <= first_bytes;) {
-    const size_t size = input.read(text.data(), kMaxKeyBytes + 1);
-    if (size == 0) break;
-    bytes += size;
-    for_each_batch({text.data(), size}, [&](std::span<const KeyRef> keys) {
-      for (const Hash128 hash : hash_all(text.data(), keys, hasher)) {
+  uint64_t bytes = 0;
+  for_each_read(input, [&](std::string_view lines) {
+    bytes += lines.size();
+    for_each_batch(lines, [&](std::span<const KeyRef> keys) {
+      for (const Hash128 hash : hash_all(lines.data(), keys, hasher)) {
         if (kept.is_sampled(hash)) tried.insert(static_cast<uint64_t>(hash));
       }
     });
-    if (tried.size() <= std::min<size_t>(32, sample.size() / 2)) continue;
-    const auto is_kept = [&](uint64_t lead) { return std::ranges::binary_search(sample, lead); };
-    if (10 * std::ranges::count_if(tried, is_kept) >= 9 * std::ssize(tried)) return true;
-    verdict = false;
-    tried.clear();
-  }
+    if (tried.size() > std::min<size_t>(32, sample.size() / 2)) {
+      const auto is_kept = [&](uint64_t lead) { return std::ranges::binary_search(sample, lead); };
+      verdict = 10 * std::ranges::count_if(tried, is_kept) >= 9 * std::ssize(tried);
+      tried.clear();
+    }
+    return !verdict.has_value() || (!*verdict && bytes <= first_bytes);
+  });
   return verdict;
 }
 
@@ -92,17 +108,69 @@ bool Sieve::would_find_keys(const KeptHashes& kept, const OpenShare& open) {
 }
 
 Sieve::Sieve(const KeptHashes& kept, std::function<void()> check)
-    : kept_(kept), check_(std::move(check)), table_(kept.header().entries()) {
-  std::vector<CountedHash> keys;
-  for (uint64_t record = 0; record < kept_.records(); ++record) {
-    check_();
-    kept_.read(record, keys);
-    run_fastest<add_all>(table_, keys);
+    : kept_(kept), check_(std::move(check)), table_(std::make_unique<HashCounts>(kept.header().entries())) {
+  for (KeptHashes::Cursor added(kept, KeptHashes::Cursor::kAdded); added.next(); check_())
+    run_fastest<add_all>(*table_, added.hashes);
+  for (KeptHashes::Cursor removed(kept, KeptHashes::Cursor::kRemoved); removed.next(); check_()) {
+    for (const auto [hash, count] : removed.hashes) table_->take(hash, count);
   }
+}
+
+Sieve::Sieve(const KeptHashes& kept, std::function<void()> check, LineReader& input, uint64_t memory_bytes,
+             File scratch)
+    : kept_(kept),
+      check_(std::move(check)),
+      join_(std::make_unique<HashJoin>(kept.header().entries(), memory_bytes, std::move(scratch))) {
+  HashJoin& join = *join_;
+  for (KeptHashes::Cursor added(kept, KeptHashes::Cursor::kAdded); added.next(); check_()) {
+    for (const auto [hash, count] : added.hashes) join.add(hash, count);
+  }
+  join.end_adding();
+  for (KeptHashes::Cursor removed(kept, KeptHashes::Cursor::kRemoved); removed.next(); check_()) {
+    for (const auto [hash, count] : removed.hashes) join.take(hash, count);
+  }
+  KeyHasher hasher(kept.header().secret());
+  for_each_read(input, [&](std::string_view lines) {
+    check_();
+    for_each_batch(lines, [&](std::span<const KeyRef> keys) {
+      Hash128 sum = 0;
+      for (const Hash128 hash : hash_all(lines.data(), keys, hasher)) {
+        join.take(hash, 1);
+        sum += hash;
+      }
+      known_sum_ += sum;
+      joined_ += add_up(lines.data(), keys);
+    });
+    return true;
+  });
+  join.join(check_);
+  for (uint64_t left = kept.header().removed_entries(); left > 0; --left) join.next_missing();
+  known_ = joined_;
 }
 
 size_t Sieve::sift(std::span<char> lines) {
   check_();
+  return table_ ? sift_by_table(lines) : sift_by_join(lines);
+}
+
+size_t Sieve::sift_by_join(std::span<char> lines) {
+  const std::lock_guard lock(mutex_);
+  KeyHasher hasher(kept_.header().secret());
+  size_t unknown_bytes = 0;
+  std::vector<KeyRef> unknown;
+  for_each_batch({lines.data(), lines.size()}, [&](std::span<const KeyRef> keys) {
+    joined_ -= add_up(lines.data(), keys);
+    unknown.clear();
+    std::ranges::copy_if(keys, std::back_inserter(unknown),
+                         [&](KeyRef) { return join_->next_missing() > 0; });
+    known_ -= add_up(lines.data(), unknown);
+    for (const Hash128 hash : hash_all(lines.data(), unknown, hasher)) known_sum_ -= hash;
+    unknown_bytes = move_lines(lines, unknown, unknown_bytes);
+  });
+  return unknown_bytes;
+}
+
+size_t Sieve::sift_by_table(std::span<char> lines) {
   KeyHasher hasher(kept_.header().secret());
   size_t unknown_bytes = 0;
   std::vector<KeyRef> unknown;
@@ -113,41 +181,44 @@ size_t Sieve::sift(std::span<char> lines) {
     Totals known;
     for (size_t at = 0; at < keys.size(); at += kAtOnce) {
       const size_t count = std::min(kAtOnce, keys.size() - at);
-      for (const Hash128 hash : hashes.subspan(at, count)) table_.prefetch(hash);
+      for (const Hash128 hash : hashes.subspan(at, count)) table_->prefetch(hash);
       known += add_up(lines.data(), keys.subspan(at, count));
     }
     unknown.clear();
     const std::lock_guard lock(mutex_);
-    known_sum_ += run_fastest<take_all>(table_, hashes, keys, unknown);
+    known_sum_ += run_fastest<take_all>(*table_, hashes, keys, unknown);
     known_ += known -= add_up(lines.data(), unknown);
-    for (const KeyRef& key : unknown) {
-      std::memmove(&lines[unknown_bytes], &lines[key.offset], key.length + 1);
-      unknown_bytes += key.length + 1;
-    }
+    unknown_bytes = move_lines(lines, unknown, unknown_bytes);
   });
   return unknown_bytes;
 }
 
 pb::Sifted Sieve::finish(File dropped) {
-  const HashCounts::Filter left(table_);
+  if (joined_ != Totals()) fail(Fault::kCorrupt, "the input changed between two readings of it");
+  std::optional<HashCounts::Filter> left;
+  if (table_) left.emplace(*table_);
   KeyFileWriter out(std::move(dropped), {});
   Hash128 sum = known_sum_;
-  std::vector<CountedHash> keys;
-  for (uint64_t record = 0; record < kept_.records(); ++record) {
-    check_();
-    const uint64_t bucket = kept_.read(record, keys);
-    std::erase_if(keys, [&](const CountedHash& key) {
-      return key.count <= HashCounts::kMostCount && !left.may_have(key.hash);
-    });
-    for (const CountedHash& key : keys) table_.prefetch(key.hash);
-    for (CountedHash& key : keys) {
-      // Copies that the table could not count have gone through as new.
-      const uint64_t counted = std::min(key.count, HashCounts::kMostCount);
-      key.count -= counted - table_.take(key.hash, counted);
-      sum += key.hash * key.count;
+  for (KeptHashes::Cursor added(kept_, KeptHashes::Cursor::kAdded); added.next(); check_()) {
+    std::vector<CountedHash>& keys = added.hashes;
+    if (left) {
+      std::erase_if(keys, [&](const CountedHash& key) {
+        return key.count <= HashCounts::kMostCount && !left->may_have(key.hash);
+      });
+      for (const CountedHash& key : keys) table_->prefetch(key.hash);
     }
-    std::erase_if(keys, [](const CountedHash& key) { return key.count == 0; });
-    if (!keys.empty()) write_dropped(Bounds::of_range(kept_.splitters(), bucket), record, keys, out);
+    size_t gone = 0;
+    for (auto [hash, count] : keys) {
+      // Copies that the table could not count have gone through as new.
+      const uint64_t counted = std::min(+count, HashCounts::kMostCount);
+      count -= counted - (table_ ? table_->take(hash, counted) : join_->next_left());
+      if (count == 0) continue;
+      sum += hash * count;
+      keys[gone++] = {hash, count};
+    }
+    if (gone > 0)
+      write_dropped(Bounds::of_range(kept_.splitters(), added.bucket), added.bucket, {keys.data(), gone},
+                    out);
   }
   out.finish();
   if (to_bytes(sum) != kept_.header().sum()) fail(Fault::kCorrupt, "a new key was taken for an old one");

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "delta/hash_counts.h"
+#include "delta/hash_join.h"
 #include "delta/kept_hashes.h"
 #include "input/line_reader.h"
 
@@ -20,9 +20,14 @@ class Sieve {
 
   // `check` is called often, and may throw to stop.
   Sieve(const KeptHashes& kept, std::function<void()> check);
+  // For hashes that do not fit the memory. It reads all of the input now, and `sift` must then get the same
+  // lines in the same order. From then on it holds a sixteenth of the memory.
+  Sieve(const KeptHashes& kept, std::function<void()> check, LineReader& input, uint64_t memory_bytes,
+        File scratch);
 
   // Moves the unknown ones of some whole lines to their start, and returns their size. Thread-safe.
   size_t sift(std::span<char> lines);
+  unsigned readings() const { return table_ ? 1 : 2; }  // of the input
   // Of the lines that it has taken out.
   const Totals& known() const { return known_; }
   // Lists the dropped keys. Throws kCorrupt if a new key was taken for an old one, at odds of 1 in 10^11
@@ -30,10 +35,16 @@ class Sieve {
   pb::Sifted finish(File dropped);
 
  private:
+  size_t sift_by_table(std::span<char> lines);
+  size_t sift_by_join(std::span<char> lines);
+
   const KeptHashes& kept_;
   std::function<void()> check_;
   std::mutex mutex_;
-  HashCounts table_;  // the copies that have yet to be found
+  // One of these has the copies that have yet to be found.
+  std::unique_ptr<HashCounts> table_;
+  std::unique_ptr<HashJoin> join_;
+  Totals joined_;  // of the lines that it has taken, and `sift` has yet to see
   Totals known_;
   Hash128 known_sum_ = 0;
 };

@@ -57,8 +57,16 @@ class SieveTest : public testing::Test {
     header.set_secret(kSecret);
     header.set_splitters(earlier != nullptr ? earlier->header().splitters() : splitters.stored());
     *header.mutable_totals() = to_message(totals_of(all));
-    kept_path_ = folder_.new_path();
-    write_kept_hashes(earlier, runs, header, File::create(kept_path_), [] {});
+    header.set_job(++jobs_);
+    if (earlier != nullptr && jobs_ % 3 != 0) {
+      pb::KeptHeader later = earlier->header();
+      later.MergeFrom(header);
+      append_kept_hashes(*earlier, runs, later, kept_path_, [] {});
+    } else {
+      kept_path_ = folder_.new_path();
+      write_kept_hashes(
+          earlier, runs, header, File::create(kept_path_), [] {}, jobs_ % 2 == 0 ? 400 : 1 << 20);
+    }
     return std::make_unique<KeptHashes>(kept_path_);
   }
 
@@ -68,6 +76,13 @@ class SieveTest : public testing::Test {
       for (uint64_t copy = 0; copy < count; ++copy) text += key + '\n';
     }
     return text;
+  }
+
+  Sieve joining_sieve(const KeptHashes& kept, const KeyCounts& keys) {
+    const Path path = folder_.new_path();
+    File::create(path).write_at(0, text_of(keys));
+    LineReader input(open_files({path}));
+    return {kept, [] {}, input, 5000, File::temporary(folder_.path())};
   }
 
   // Returns what passes.
@@ -129,6 +144,7 @@ class SieveTest : public testing::Test {
     return layout;
   }();
   Path kept_path_;
+  uint64_t jobs_ = 0;
   pb::Sifted sifted_;
 };
 
@@ -140,7 +156,7 @@ TEST_F(SieveTest, AnyChainOfNightsMatchesAMultiset) {
     const std::vector parts{some_keys(seed, 700), some_keys(seed, 200)};
     KeyCounts keys = keys_within(parts);
     auto kept = keep(keys, runs_of(parts), nullptr, seed % 3 == 0 ? 10'000 : 50);
-    for (uint64_t night = 0; night < 4; ++night) {
+    for (uint64_t night = 0; night < 6; ++night) {
       const KeyCounts added = some_keys(seed + (random() % 2 * (night + 100)), 15);
       KeyCounts tonight = keys_within({keys, added});
       uint64_t dropped_keys = 0;
@@ -149,7 +165,7 @@ TEST_F(SieveTest, AnyChainOfNightsMatchesAMultiset) {
         dropped_keys += count - std::min(count, tonight[key]);
       }
       std::erase_if(tonight, [](const auto& key) { return key.second == 0; });
-      Sieve sieve(*kept, [] {});
+      Sieve sieve = random() % 2 == 0 ? Sieve(*kept, [] {}) : joining_sieve(*kept, tonight);
       const KeyCounts passed = sift(sieve, tonight);
       const SourceRuns runs = finish(sieve, passed);
       ASSERT_EQ(sifted_.dropped().keys(), dropped_keys);
@@ -163,6 +179,15 @@ TEST_F(SieveTest, AnyChainOfNightsMatchesAMultiset) {
       kept = keep(keys = tonight, runs, kept.get());
     }
   }
+}
+
+TEST_F(SieveTest, InputThatChangesBetweenTwoReadingsIsNoticed) {
+  const KeyCounts keys = some_keys(1, 100);
+  const auto kept = keep(keys, runs_of({keys}), nullptr);
+  KeyCounts changed = keys;
+  changed[keys.rbegin()->first + "x"] = changed.extract(keys.rbegin()->first).mapped();
+  Sieve sieve = joining_sieve(*kept, keys);
+  EXPECT_THROW(finish(sieve, sift(sieve, changed)), Error);
 }
 
 TEST_F(SieveTest, ItIsNotUsedWhereKeysHaveMoved) {

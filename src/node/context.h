@@ -85,7 +85,7 @@ struct NodeContext {
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
   FileHistories file_histories{cluster.get()->nodes[self.node].dir / "digests"};
   ListStore lists{cluster.get()->nodes[self.node].dir / "lists"};
-  HashKeeper kept_hashes{{cluster.get()->nodes[self.node].dir / "hashes", limits.sieve_bytes, buffers,
+  HashKeeper kept_hashes{{cluster.get()->nodes[self.node].dir / "hashes", buffers,
                           [this](const Path& path) { return create_cold(path); }}};
   PerJob<HeldRemovals> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close

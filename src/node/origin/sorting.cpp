@@ -76,11 +76,12 @@ struct SortTerms {
   uint64_t expected_bytes = 0;
   uint64_t memory_bytes = 0;
   bool bypass_cache = false;
+  unsigned threads = 1;
 };
 
 Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& task, LineReader& input,
                 SortTerms terms, Store::WriteBacks& write_backs, KeySampler& sampler) {
-  const auto [expected_bytes, memory_bytes, bypass_cache] = terms;
+  const auto [expected_bytes, memory_bytes, bypass_cache, threads] = terms;
   const uint64_t free_bytes = usable_memory_bytes();
   std::mutex mutex;
   const auto write_back = [&](const Path& run) {
@@ -95,7 +96,7 @@ Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& ta
     return bypasses_cache ? fits_on_disk : has_room(free_bytes) && node.write_back.is_idle();
   };
   return write_runs(input, {.memory_bytes = memory_bytes,
-                            .threads = node.limits.threads,
+                            .threads = threads,
                             .expected_bytes = expected_bytes,
                             .cursors_bytes = node.limits.merge_bytes,
                             .file = run_file_options(node.limits.sort_bytes),
@@ -109,6 +110,17 @@ Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& ta
                             .written = write_back,
                             .sample = sampler.taker(),
                             .bytes_are_cheap = bytes_are_cheap});
+}
+
+// Each counts for half of the progress, and only the second for anything else.
+LineReaderOptions first_of_two_readings(NodeContext& node, const pb::SortSplits& command) {
+  LineReaderOptions reading{.max_window_bytes = node.limits.window_bytes};
+  if (command.skip_cdx_header()) reading.take_header = [](std::string_view) {};
+  reading.filter = [&node](std::span<char> lines) {
+    node.input_bytes += lines.size() / 2;
+    return lines.size();
+  };
+  return reading;
 }
 
 // Called once all is read. It checks the input, and says which splits and files that was.
@@ -129,7 +141,8 @@ void add_earlier_stages(NodeContext& node, uint64_t job, const pb::SortSplits& c
 
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, const Vouch& vouch,
-                 const Listing* files = nullptr, const KeptHashes* kept = nullptr) {
+                 const Listing* files = nullptr, const KeptHashes* kept = nullptr,
+                 const std::function<InputPieces()>& read_first = {}) {
   pb::SourceMetadata metadata;
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading;
@@ -147,13 +160,23 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
   std::optional<Sieve> sieve;
   uint64_t memory_bytes = node.limits.sort_bytes;
+  unsigned threads = node.limits.threads;
   if (kept != nullptr) {
-    sieve.emplace(*kept, [&] { task.check(); });
-    memory_bytes -= Sieve::memory_bytes(kept->header().entries());
+    const auto check = [&] { task.check(); };
+    if (const uint64_t bytes = Sieve::memory_bytes(kept->header().entries());
+        bytes <= node.limits.sieve_bytes) {
+      sieve.emplace(*kept, check);
+      memory_bytes -= bytes;
+    } else {
+      LineReader first(read_ahead(read_first(), ahead), first_of_two_readings(node, command));
+      sieve.emplace(*kept, check, first, memory_bytes, File::temporary(node.store.scratch()));
+      memory_bytes -= memory_bytes / 16;
+      threads = 1;  // so that the lines come in the same order again
+    }
     expected_bytes /= 16;  // of new keys
     reading.filter = [&](std::span<char> lines) {
       const size_t unknown_bytes = sieve->sift(lines);
-      node.input_bytes += lines.size() - unknown_bytes;
+      node.input_bytes += (lines.size() - unknown_bytes) / sieve->readings();
       return unknown_bytes;
     };
   }
@@ -183,7 +206,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   Store::WriteBacks write_backs;
   const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
   KeySampler sampler(node.limits.sample_bytes);
-  Runs runs = sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache},
+  Runs runs = sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache, threads},
                          write_backs, sampler);
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals, metadata);
@@ -224,7 +247,9 @@ void sort_files(NodeContext& node, uint64_t job, pb::SortSplits command, const T
   const Shares given(command);
   const uint64_t given_bytes = files.bytes() / given.count * given.numbers.size();
   const auto sort = [&](const KeptHashes* kept) {
-    Stage stage(command, task, given_bytes, node.limits.threads);
+    pb::SortSplits staged = command;
+    if (kept != nullptr) staged.clear_stage_splits();  // a sieve needs all of the input
+    Stage stage(staged, task, given_bytes, node.limits.threads);
     const auto vouch = [&](const Totals&, pb::SourceMetadata& metadata) {
       *metadata.mutable_splits() = *command.mutable_splits() = stage.splits();
       const Shares read(command);
@@ -234,8 +259,8 @@ void sort_files(NodeContext& node, uint64_t job, pb::SortSplits command, const T
       files.check_unchanged(read.numbers, read.count);
       check_tmpfs_contents(node, job, command, task);
     };
-    sort_pieces(node, job, command, task, stoppable(stage.pieces(files, given.numbers, given.count), task),
-                stage.expected_bytes(), vouch, &files, kept);
+    const auto read = [&] { return stoppable(stage.pieces(files, given.numbers, given.count), task); };
+    sort_pieces(node, job, command, task, read(), stage.expected_bytes(), vouch, &files, kept, read);
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
     const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
