@@ -1,11 +1,13 @@
 """What a merge of one line, and one of 0.3%, costs as the table grows. Every table and its D are checked."""
 
 import argparse
+import contextlib
 import json
 import shutil
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from bench.rig.answers import Summary, add_up, check_parts, summarize
@@ -15,6 +17,7 @@ from bench.rig.traffic import cpu_seconds
 from bench.rig.workload import Workload
 
 NODES = 4
+DAY_BYTES = 10**9  # a larger table is built by merges, so that its input is never on the disk all at once
 
 
 def generate(binary: Path, folder: Path, size: int, seed: int) -> list[Summary]:
@@ -22,10 +25,14 @@ def generate(binary: Path, folder: Path, size: int, seed: int) -> list[Summary]:
     return summarize([["cat", shard] for shard in folder.iterdir()])
 
 
+def io_bytes(product: Product, counter: str) -> int:
+    counts = (Path(f"/proc/{pid}/io").read_text().split() for pid in product.pids)
+    return sum(int(words[words.index(f"{counter}:") + 1]) for words in counts)
+
+
 def counters(product: Product) -> list[float]:
     """Seconds, the nodes' CPU seconds, and the MB that they have read, from the page cache too."""
-    read = sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in product.pids)
-    return [time.monotonic(), cpu_seconds(product.pids), read / 1e6]
+    return [time.monotonic(), cpu_seconds(product.pids), io_bytes(product, "rchar") / 1e6]
 
 
 def run_job(product: Product, verb: str, folder: Path, *options: str) -> list[float]:
@@ -43,13 +50,31 @@ def print_medians(what: str, runs: list[list[float]], keys: int = 0) -> None:
     print(f"  {what}: {seconds:.2f} s, {read:.1f} MB read, {cpu:.2f} s of CPU{each}", flush=True)
 
 
-def measure(binary: Path, size: int, work: Path) -> None:
-    keys = work / "keys"
-    given = generate(binary, keys, size, 1)
-    options = ProductOptions(NODES, "256M", "before-commit", "network")
+@contextlib.contextmanager
+def built_table(
+    options: argparse.Namespace, size: int, work: Path
+) -> Iterator[tuple[Product, list[Summary]]]:
+    """Add to the list whatever is merged. At the end, the table and its D are checked against it."""
+    binary, keys = options.binary.resolve(), work / "keys"
+    given = generate(binary, keys, min(size, 4 * DAY_BYTES), 1000)
+    choices = ProductOptions(NODES, options.memory, "before-commit", "network")
     workload = Workload(work, work, add_up(given), 0)
-    with start_product(Product(binary.name, binary, options, None, workload, work / "cluster")) as product:
-        run_job(product, "submit", keys, "--mirror", options.mirror)
+    with start_product(Product(binary.name, binary, choices, None, workload, work / "cluster")) as product:
+        run_job(product, "submit", keys, "--mirror", choices.mirror)
+        report = product.work / "report.json"
+        run(product.command("job", "wait", json.loads(report.read_text())["job"], "--mirrored"))
+        for done in range(4 * DAY_BYTES, size, DAY_BYTES):
+            given += generate(binary, keys, min(DAY_BYTES, size - done), 1000 + len(given))
+            run_job(product, "merge", keys)
+        yield product, given
+        reported = json.loads(report.read_text())["distinguishing_prefix_sum"]
+        if check_parts(product.part_readers(), add_up(given), NODES) != reported:
+            raise BenchError("wrong answer: the report has another D than the table")
+
+
+def measure(options: argparse.Namespace, size: int, work: Path) -> None:
+    keys = work / "keys"
+    with built_table(options, size, work) as (product, given):
         runs = []
         for number in range(6):
             keys.mkdir()
@@ -60,23 +85,25 @@ def measure(binary: Path, size: int, work: Path) -> None:
         print_medians("one line", runs[1:])
         runs = []
         for seed in range(2, 5):
-            given += (added := generate(binary, keys, size * 3 // 1000, seed))
+            given += (added := generate(product.binary, keys, size * 3 // 1000, seed))
             runs.append(run_job(product, "merge", keys))
         print_medians("0.3%", runs, add_up(added).keys)
-        reported = json.loads((product.work / "report.json").read_text())["distinguishing_prefix_sum"]
-        if check_parts(product.part_readers(), add_up(given), NODES) != reported:
-            raise BenchError("wrong answer: the report has another D than the table")
+
+
+def add_options(parser: argparse.ArgumentParser, sizes: list[int]) -> None:
+    parser.add_argument("--megabytes", type=int, nargs="+", default=sizes, help="of each table")
+    parser.add_argument("--memory", default="256M", help=f"of each of the {NODES} nodes")
+    parser.add_argument("--binary", type=Path, default=BUILD / "prefixsort")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--megabytes", type=int, nargs="+", default=[250, 1000, 4000], help="of each table")
-    parser.add_argument("--binary", type=Path, default=BUILD / "prefixsort")
+    add_options(parser, [250, 1000, 4000])
     options = parser.parse_args()
     for megabytes in options.megabytes:
         print(f"{megabytes} MB", flush=True)
         with tempfile.TemporaryDirectory() as work:
-            measure(options.binary.resolve(), megabytes * 10**6, Path(work))
+            measure(options, megabytes * 10**6, Path(work))
 
 
 if __name__ == "__main__":

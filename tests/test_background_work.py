@@ -7,6 +7,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster_fixture import wait_until
 from placed_input import random_bytes
@@ -56,7 +57,9 @@ def test_only_what_has_rotted_is_set_aside(make_cluster):
         time.sleep(2)
         with contextlib.suppress(FileNotFoundError, IndexError):
             path = dice.choice([*cluster.dir("n0").glob("data/*/[sl][ea][gy]*")])
-            rotten.add(identity(path))
+            inode = path.stat().st_ino  # a bundle of deltas has several names
+            names = [Path(entry) for entry in os.scandir(path.parent) if entry.inode() == inode]
+            rotten.update(map(identity, [path, *names]))
             with path.open("r+b") as file:
                 os.pwrite(file.fileno(), b"rot", dice.randrange(path.stat().st_size - 3))
 

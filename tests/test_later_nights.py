@@ -372,8 +372,9 @@ def test_a_night_goes_on_from_the_other_copy(make_cluster, command):
 
 def stored_bytes(cluster):
     folders = [cluster.dir(f"n{node}") / "data" for node in range(4)]
-    find = ["find", *folders, "-type", "f", "-printf", "%s\n"]
-    return sum(map(int, subprocess.run(find, capture_output=True, check=False).stdout.split()))
+    find = ["find", *folders, "-type", "f", "-printf", "%i %s\n"]
+    files = set(subprocess.run(find, capture_output=True, check=False).stdout.splitlines())
+    return sum(int(file.split()[1]) for file in files)
 
 
 def test_old_versions_give_their_disk_back(cluster):

@@ -165,3 +165,15 @@ def test_missing_old_or_damaged_hashes_cost_only_time(cluster, tmp_path):
     nights.expect(TOO_MANY, nights.changed(4))
     assert "hashes_not_used" in cluster.log("n3")
     nights.expect("", nights.changed(5))
+
+
+def test_hashes_that_outgrow_the_memory_sift_too_and_are_not_written_again(make_cluster):
+    """A node of 64M has room for 175,000."""
+    nights = StayingNights(make_cluster(nodes=3, memory="64M", threads=2), "t")
+    nights.rewrite(links(560_000))
+    first = nights.hashes("n1").read_bytes()
+    for seed in (2, 3):
+        assert share_sent(nights.expect("", nights.changed(seed))) < 0.05
+    later = nights.hashes("n1").read_bytes()
+    is_extended = later.startswith(first) and len(later) < 1.2 * len(first)
+    assert is_extended

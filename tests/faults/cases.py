@@ -24,6 +24,7 @@ from . import (
     stalls,
     takedowns,
     tended,
+    tiered,
     unlike,
     unsynced,
     waiting,
@@ -45,4 +46,6 @@ SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CA
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
 SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES | overlapped.CASES
 CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
+SCENARIOS |= tiered.CASES
+CLUSTERS |= tiered.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

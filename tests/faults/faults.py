@@ -290,10 +290,19 @@ def rolled_back(bed: Testbed, node: Node, dice: Random) -> Healing:
     return restore(bed, node, roll_back)
 
 
+def names_of(path: Path) -> list[Path]:
+    """A bundle of deltas is one file, with a name for each."""
+    with contextlib.suppress(FileNotFoundError):
+        inode = path.stat().st_ino
+        return [Path(entry.path) for entry in os.scandir(path.parent) if entry.inode() == inode]
+    return []
+
+
 def rot_data(bed: Testbed, node: Node, dice: Random) -> Healing:
     stored = [path for path in node.disk.files() if path.parent.parent.name == "data"]
     for path in dice.sample(stored, min(len(stored), dice.choice((1, 4, 20)))):
-        bed.record.add("rotted", path=str(path.relative_to(node.disk.folder.parent)))
+        for name in {path, *names_of(path)}:
+            bed.record.add("rotted", path=str(name.relative_to(node.disk.folder.parent)))
         with contextlib.suppress(FileNotFoundError):
             node.disk.flip_bit(path, dice)
     yield

@@ -29,14 +29,15 @@ def show(control):
 
     c.must("submit", "t", "--shared", keys("base", 400_000), "--mirror", "before-commit")
     time.sleep(3)
-    before = bytes_read() + sum(map(os.path.getsize, c.files("n2", "segment-*")))  # a merge reads its base
+    c.must("verify", "t")  # so that the merge need not check its base, and finds it in the cache
+    before = bytes_read()
     job = c.commit("merge", "t", "--shared", keys("more", 60_000))["job"]
-    files = glob.glob(f"cluster/n2/data/{job}/segment-*")
+    files = {os.stat(path).st_ino: path for path in glob.glob(f"cluster/n2/data/{job}/segment-*")}.values()
     for path in files if control else []:
         with open(path, "rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             file.read()
     read, stored = bytes_read() - before, sum(map(os.path.getsize, files))
     assert stored > 1 << 18 and not c.table("t")["at_risk"]
-    # About half of them were sent to it, and it made the rest.
-    return read < stored // 8, f"it has stored {stored} bytes of deltas, and read {read} beyond the base"
+    # About half of them were sent to it, and it made the rest, which it reads back too.
+    return read < 0.9 * stored, f"it has stored {stored} bytes of deltas, and read {read} beyond the base"
