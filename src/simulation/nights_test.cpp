@@ -10,13 +10,15 @@ namespace {
 
 enum class Night : uint8_t { kRewritten, kAppended, kMerged, kUnchanged, kAllNew, kFromScratch, kTinyMerge };
 
+// What chance alone seldom brings about.
+enum class Extra : uint8_t { kNone, kTinyMerges, kCancellations };
+
 // How often each thing has happened, over all seeds.
 using Tallies = std::map<std::string, size_t>;
 
 class Chain {
  public:
-  Chain(uint64_t seed, Tallies& seen, bool has_tiny_merges = false)
-      : seen_(seen), has_tiny_merges_(has_tiny_merges), time_(seed) {
+  Chain(uint64_t seed, Tallies& seen, Extra extra = Extra::kNone) : seen_(seen), extra_(extra), time_(seed) {
     nodes_.set_costs({0, 5, 400, 100, 300, count_ % 3 == 0 ? 2000 : 100});
     cluster_.set_jitter(time_.below(2) == 0 ? 0 : 20);
   }
@@ -29,10 +31,17 @@ class Chain {
       time_.after(time_.between_ms(0, kSpanMs), [this] { act(); });
     for (uint64_t left = time_.below(9); left > 0; --left)
       time_.after(time_.between_ms(0, kSpanMs), [this] { strike(); });
-    for (uint64_t left = has_tiny_merges_ ? 12 : 0; left > 0; --left) {
+    for (uint64_t left = extra_ == Extra::kTinyMerges ? 12 : 0; left > 0; --left) {
       time_.after(time_.between_ms(0, kSpanMs), [this] {
         ++acts_;
         submit(Night::kTinyMerge);
+      });
+    }
+    for (uint64_t left = extra_ == Extra::kCancellations ? 2 : 0; left > 0; --left) {
+      time_.after(time_.between_ms(0, kSpanMs - 1000), [this] {
+        ++acts_;
+        submit(static_cast<Night>(time_.below(6)));
+        time_.after(time_.between_ms(0, 1000), [this] { cancel_last_job(); });
       });
     }
     // Readers go on for a while, and then their pins must lapse.
@@ -307,7 +316,7 @@ class Chain {
   };
 
   Tallies& seen_;
-  const bool has_tiny_merges_;
+  const Extra extra_;
   Timeline time_;
   const uint32_t count_ = 3 + time_.below(6);
   const uint32_t keep_ = 1 + time_.below(3);
@@ -337,8 +346,11 @@ INSTANTIATE_TEST_SUITE_P(Simulation, ChainsOfNights, testing::Range(uint64_t{0},
 
 TEST_P(ChainsOfNights, EveryVersionIsRightAndSafeAndThenClearedAway) {
   Tallies seen;
-  for_each_seed(750, [&](uint64_t seed) {
+  for_each_seed(500, [&](uint64_t seed) {
     if (seed % kShards == GetParam()) Chain(seed, seen).run();
+  });
+  for_each_seed(100, [&](uint64_t seed) {
+    if (seed % kShards == GetParam()) Chain(seed, seen, Extra::kCancellations).run();
   });
   for (const char* event : {"first nights", "rewritten nights", "appended nights", "merges", "bases given up",
                             "shared segments", "inherited updates", "rollbacks", "rollbacks beside a job",
@@ -350,7 +362,7 @@ TEST_P(ChainsOfNights, EveryVersionIsRightAndSafeAndThenClearedAway) {
 TEST_P(ChainsOfNights, SoAreThoseOfMergesThatLeaveMostRangesAlone) {
   Tallies seen;
   for_each_seed(250, [&](uint64_t seed) {
-    if (seed % kShards == GetParam()) Chain(seed, seen, true).run();
+    if (seed % kShards == GetParam()) Chain(seed, seen, Extra::kTinyMerges).run();
   });
   for (const char* event :
        {"gaps", "inherited gaps", "joined manifests", "more layers", "layers of dead versions"})
