@@ -69,8 +69,11 @@ def restarts_between_stages(bed: Testbed, client: Client) -> None:
 
 
 FAULTS = (kill_node, pause_node, cut_off, fill_disk, power_loss_everywhere)
+# A job fails if the only node with some input has no room to sort it.
 CASES = {
-    f"overlapped_{moment}_{victim}_{fault.__name__}": struck(fault, victim == "leader", moment, kind)
+    f"overlapped_{moment}_{victim}_{fault.__name__}": struck(
+        fault, victim == "leader", moment, "shared" if fault is fill_disk else kind
+    )
     for moment in ("planning", "packing")
     for victim, kind in (("leader", "local"), ("origin", "shared"))
     for fault in FAULTS

@@ -95,6 +95,7 @@ void Puller::mark_late(int64_t now_ms) {
     if (now_ms - call.started_ms > window_.lapse_ms()) free_room(call);
     if (call.origin == self_ || call.relay != kNoNode) continue;
     Origin& origin = origins_[call.origin];
+    if (!call.late && call.is_opening()) ++origin.late_openings;
     if (!std::exchange(call.late, true)) ++origin.late_calls;
     origin.detoured = network_.relay_for(call.origin) != kNoNode;
     for (Call::Part& part : call.parts) {
@@ -120,7 +121,7 @@ bool Puller::start_next(int64_t now_ms) {
       for (const auto [key, kind] : pull->queue_) {
         const auto origin = static_cast<NodeId>(key.first);
         const Origin& state = origins_[origin];
-        if (state.due_ms > now_ms || (state.late_calls > 0 && !state.detoured)) continue;
+        if (state.due_ms > now_ms || (state.is_late_for(kind) && !state.detoured)) continue;
         if (state.prompt_calls > level) next = std::min(next, state.prompt_calls);
         if (state.prompt_calls == level && start(*pull, key.second, origin, now_ms)) return true;
       }
@@ -135,7 +136,7 @@ bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) 
   Call call{.origin = origin, .relay = network_.relay_for(origin), .started_ms = now_ms, .prompt = !local};
   const bool relayed = call.relay != kNoNode;
   if (!relayed || state.relayed_since_ms == 0) state.relayed_since_ms = relayed ? now_ms : 0;
-  if (!relayed && state.late_calls > 0) return false;
+  if (!relayed && state.is_late_for(first.queue_.at({place_of(origin), position}))) return false;
 
   pb::Request request;
   pb::SliceCall& slices = *request.mutable_slices();
@@ -191,6 +192,7 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
                       now_ms);
   free_room(*call);
   if (call->late) --origin.late_calls;
+  if (call->late && call->is_opening()) --origin.late_openings;
   bool failed = error.has_value();
 
   // The first request bears the call's framing.

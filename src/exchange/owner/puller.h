@@ -17,7 +17,8 @@ namespace prefixsort {
 //   the queue in front of the link, and a third of all bytes is sent twice.
 // - The oldest range goes first, and later ones fill what it leaves. So a range that waits costs the
 //   link nothing.
-// - An origin that is late gets no further call until it has answered, and one that fails gets a rest.
+// - An origin that is late gets no further call until it has answered, and one that fails gets a rest. But a
+//   slice's first call may only be waiting for the sort, so it holds up no slice that has begun.
 // - Small requests to one origin share a call, whichever ranges they are for. An update's requests are all
 //   small, so they wait for those of the other updates while these keep the cores busy.
 class Puller {
@@ -102,11 +103,16 @@ class Puller {
  private:
   struct Origin {
     unsigned prompt_calls = 0;
-    unsigned late_calls = 0;  // direct ones
-    bool detoured = false;    // at the last look, there was a way round those
+    unsigned late_calls = 0;     // direct ones
+    unsigned late_openings = 0;  // of those
+    bool detoured = false;       // at the last look, there was a way round those
     unsigned failures = 0;
     int64_t due_ms = 0;
     int64_t relayed_since_ms = 0;
+
+    bool is_late_for(int kind) const {
+      return late_calls > (kind == pb::SliceRequest::HEADS ? 0 : late_openings);
+    }
   };
   struct Call {
     struct Part {
@@ -122,6 +128,8 @@ class Puller {
     bool prompt = false;  // so it takes room in the window
     bool late = false;
     std::vector<Part> parts;
+
+    bool is_opening() const { return parts.front().kind == pb::SliceRequest::HEADS; }
   };
   using Calls = std::list<Call>;
 

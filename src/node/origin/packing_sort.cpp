@@ -82,7 +82,13 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
                     .read_bytes = std::min<uint64_t>(node.limits.merge_bytes / 4, 2 << 20),
                     .note_block = sampler.taker()},
                    *slices.table);
-  sorter.sort([&](SortedBucket& bucket) { packer.add(bucket); }, [&] { packer.give_up(); });
+  // Merges free the slots that keep the link busy, so the sort takes only what they leave of the cores.
+  std::packaged_task<void()> sort(
+      [&] { sorter.sort([&](SortedBucket& bucket) { packer.add(bucket); }, [&] { packer.give_up(); }); });
+  std::future<void> sorted = sort.get_future();
+  Workers yielding(1, kJobNiceness + 12);
+  yielding.post(std::ref(sort));
+  sorted.get();
   packer.finish();
   metadata.set_front_coded_bytes(packer.front_coded_bytes());
   metadata.set_prefix_credit(std::max(metadata.prefix_credit(), packer.prefix_credit()));
