@@ -79,7 +79,8 @@ struct Bench {
       pb::SliceRequest request;
       request.set_step(pb::SliceRequest::HEADS);
       const auto stored = table.find(plan, range);
-      stored ? slice.open(*stored) : slice.open(request, runs, Bounds::of_range(plan.splitters, range), "");
+      const Bounds bounds = Bounds::of_range(plan.splitters, range);
+      stored ? slice.open(*stored, bounds) : slice.open(request, runs, bounds, "");
       while (!slice.finished()) {
         const pb::SliceReply reply = slice.answer(request);
         wire_bytes += reply.packet().size();
@@ -159,7 +160,7 @@ int main(int count, char** words) {
   Bench bench{{.memory_bytes = memory_bytes,
                .threads = static_cast<unsigned>(std::stoul(words[3])),
                .scratch = words[1],
-               .cheap_bytes = 4 * memory_bytes},
+               .cheap_bytes = 16 * memory_bytes},
               std::stoul(words[4]),
               {words + 6, words + count}};
   for (const Path& file : bench.files) bench.options.expected_bytes += std::filesystem::file_size(file);

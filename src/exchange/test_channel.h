@@ -23,7 +23,7 @@ class TestChannel : public SliceChannel {
     size_t packet_bytes = 0;
     pb::SliceRequest opening;  // for fingerprints
     std::string secret;
-    std::map<size_t, StoredSlice> stored;  // by position; the others come from the sources
+    std::map<size_t, SlicePlace> stored;  // by position; the others come from the sources
   };
 
   TestChannel(const std::vector<SourceRuns>& sources, SpillBudget& budget, Options options)
@@ -42,7 +42,7 @@ class TestChannel : public SliceChannel {
         origins_.try_emplace(call.position, budget_, options_.packing, options_.packet_bytes);
     OriginSlice& origin = entry->second;
     if (fresh && call.request.step() == pb::SliceRequest::HEADS && options_.stored.contains(call.position)) {
-      origin.open(options_.stored[call.position]);
+      origin.open(options_.stored[call.position], options_.bounds);
     } else if (fresh) {
       pb::SliceRequest opening = options_.opening;
       opening.set_step(call.request.step());

@@ -110,11 +110,13 @@ inline void pack_in_buckets(const KeyCounts& keys, std::mt19937_64& random, RunP
       text += entries[at++].key;
     } while (copies == 1 && at < entries.size() && entries[at].count <= 3 && random() % mean_entries != 0);
     text.append(kTextPaddingBytes, '\0');
+    sort_keys(text.data(), places);
     SortedBucket bucket{number,
                         std::exchange(ordinal, ordinal + (copies * places.size())),
                         first.key.substr(0, number == 0 ? 0 : first.lcp + 1 + (random() % 3)),
                         random() % (first.lcp + 1),
-                        {text.data(), places},
+                        text.data(),
+                        places,
                         copies};
     packer.add(bucket);
   }

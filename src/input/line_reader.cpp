@@ -231,6 +231,7 @@ struct LineReader::State {
   uint64_t begin = 0;
   std::optional<PieceReader> piece;
   std::string unfinished;  // the start of the line that did not fit the last buffer
+  std::string peeked;
 
   // Returns false if there is nothing more to read.
   bool append(Buffer& buffer) {
@@ -270,8 +271,15 @@ double LineReader::expansion() const {
   return static_cast<double>(state_->shared->text_bytes) / static_cast<double>(stored_bytes);
 }
 
+std::string_view LineReader::peek() {
+  std::string lines(kMaxKeyBytes + 1, '\0');
+  lines.resize(read(lines.data(), lines.size()));
+  return state_->peeked = std::move(lines);
+}
+
 size_t LineReader::read(char* out, size_t capacity) {
   invariant(capacity > kMaxKeyBytes, "the buffer holds the longest key");
+  if (!state_->peeked.empty()) return std::exchange(state_->peeked, {}).copy(out, capacity);
   const auto& filter = state_->shared->options().filter;
   for (;;) {
     Buffer buffer{out, capacity, 0, state_->unfinished.copy(out, capacity)};

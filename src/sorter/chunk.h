@@ -50,6 +50,8 @@ class Chunk {
   bool is_last() const { return input_ended_ && !has_leftover(); }
   // The result is valid until the next `fill`.
   SortedKeyCursor sort();
+  // Sorts `keys` at once.
+  void sort_all() { sort_keys(pages_.data(), {keys_, keys_end()}); }
 
  private:
   bool fill_up_to(const ReadLines& read, const std::function<size_t()>& goal_bytes);

@@ -8,7 +8,11 @@
 namespace prefixsort {
 namespace {
 
-// One thread's part of every bucket. Threads share nothing but the pool and the spill file.
+// Each has a stretch of the buckets, so that the disk is freed as they are sorted.
+constexpr size_t kSpillFiles = 8;
+using SpillFiles = std::array<std::shared_ptr<SpillFile>, kSpillFiles>;
+
+// One thread's part of every bucket. Threads share nothing but the pool and the spill files.
 class Dealer {
  public:
   Dealer(const SplitterTree& tree, const std::vector<Bucket>& buckets, const Dealing& dealing)
@@ -16,13 +20,14 @@ class Dealer {
     for (size_t at = 0; at < buckets.size(); ++at) ends_[at].proven_bytes = buckets[at].shared_bytes + 1;
   }
 
-  void add(const Chunk& chunk) {
+  void add(const Chunk& chunk, const SpillFiles& files) {
     run_fastest<add_lines>(*this, chunk.lines().data(), chunk.keys());
     // The fullest lane makes the longest write, and later the longest read.
     while (pages_ * PagePool::kPageBytes > dealing_.pages_bytes / dealing_.threads) {
       const auto fullest =
           std::ranges::max_element(lanes_, {}, [](const Lane& lane) { return lane.pages.size(); });
-      dealing_.spill_file->add(take_held(fullest - lanes_.begin()), dealing_.pool, fullest->spilled);
+      const auto number = static_cast<size_t>(fullest - lanes_.begin());
+      files[number * files.size() / lanes_.size()]->add(take_held(number), dealing_.pool, fullest->spilled);
     }
   }
 
@@ -165,6 +170,8 @@ std::vector<Bucket> deal(std::unique_ptr<Chunk> first, const ReadLines& read, Bu
                          const Dealing& dealing, LineSample& sample, Totals* totals) {
   SplitterTree tree(splitters_for(*first, parent, dealing));
   std::vector<Bucket> buckets = empty_buckets(parent, tree.splitters());
+  SpillFiles files;
+  for (auto& file : files) file = std::make_shared<SpillFile>(dealing.spilling);
   std::mutex mutex;
   Crew crew;
   crew.run(dealing.threads, [&] {
@@ -176,13 +183,13 @@ std::vector<Bucket> deal(std::unique_ptr<Chunk> first, const ReadLines& read, Bu
       sample.draw_from(chunk->lines());
       if (totals != nullptr) *totals += chunk->totals();
       lock.unlock();
-      dealer.add(*chunk);
+      dealer.add(*chunk, files);
       dealing.progress(chunk->bytes());
       more = !crew.has_failed() && chunk->fill(read, 1);
     }
     for (size_t at = 0; at < buckets.size(); ++at) dealer.move_into(buckets[at], at);
   });
-  dealing.spill_file->finish();
+  for (const auto& file : files) file->finish();
 
   std::vector<std::string> splitters = std::move(tree).take_splitters();
   for (size_t at = 0; at < buckets.size(); ++at) {

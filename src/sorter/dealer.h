@@ -44,7 +44,7 @@ struct Bucket {
 
 struct Dealing {
   PagePool& pool;
-  std::shared_ptr<SpillFile> spill_file;  // which it finishes
+  SpillFile::Options spilling;
   uint64_t pages_bytes = 0;  // of the pool. Each thread may take what one read gives beyond its share
   size_t threads = 1;
   size_t buckets = 2;

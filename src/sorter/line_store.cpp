@@ -42,6 +42,13 @@ uint64_t PagePool::used_bytes() {
   return touched_bytes_ - (free_.size() * kPageBytes);
 }
 
+void PagePool::release() {
+  invariant(used_bytes() == 0, "no page is in use");
+  free_ = std::vector<char*>();
+  touched_bytes_ = 0;
+  memory_.release();
+}
+
 void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
   constexpr size_t kPagesPerText = 8;
   const size_t most_pages = std::max<size_t>(options_.piece_bytes / PagePool::kPageBytes, 1);
@@ -71,23 +78,18 @@ void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
 void SpillFile::finish() {
   if (!medium_) return;
   medium_->finish();
+  // The writer's buffers can go.
+  file_ = File(::fcntl(medium_->file()->descriptor(), F_DUPFD_CLOEXEC, 0), medium_->path());
+  medium_.reset();
   // What follows a piece is another bucket's.
-  ::posix_fadvise(medium_->file()->descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_RANDOM);
 }
 
 void SpillFile::read(SpilledLines::Link link, std::string& piece) const {
   piece.resize(link.bytes);
-  medium_->read_at(link.offset, piece.data(), piece.size());
+  file_.read_at(link.offset, piece.data(), piece.size());
   if (checksum(piece) != link.checksum)
     fail(Fault::kDisk, "a scratch file in {} does not hold what was written to it", options_.folder.string());
-}
-
-// A hole may make the kernel write the piece first, and a small file is best never written at all.
-void SpillFile::discard(SpilledLines::Link link) const {
-  constexpr uint64_t kSmallPieces = 64;
-  if (size_ < kSmallPieces * options_.piece_bytes) return;
-  ::fallocate(medium_->file()->descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-              static_cast<off_t>(link.offset), static_cast<off_t>(link.bytes));
 }
 
 bool StoredLineReader::advance() {
@@ -102,7 +104,6 @@ bool StoredLineReader::advance() {
     if (lines_.spilled.empty()) return false;
     SpilledLines& spilled = lines_.spilled.back();
     spilled.file->read(spilled.first, piece_);
-    if (pool_ != nullptr) spilled.file->discard(spilled.first);
     ByteReader fields(piece_);
     spilled.first = take_record<SpilledLines::Link>(fields);
     packed_ = fields.rest();

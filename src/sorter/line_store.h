@@ -23,6 +23,8 @@ class PagePool {
   char* take();
   void give_back(char* page);
   uint64_t used_bytes();
+  // Frees the memory of a pool whose pages have all been given back.
+  void release();
 
  private:
   std::mutex mutex_;
@@ -51,7 +53,7 @@ struct SpilledLines {
   Link first;
 };
 
-// A nameless file that is written to its end, and only then read. Thread-safe.
+// A nameless file that is written to its end, and only then read. It goes with its last lines. Thread-safe.
 //
 //   piece = link to the next:24 | sized packed texts
 class SpillFile : public std::enable_shared_from_this<SpillFile> {
@@ -68,12 +70,12 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
   void add(HeldLines lines, PagePool& pool, SpilledLines& spilled);
   void finish();
   void read(SpilledLines::Link link, std::string& piece) const;
-  void discard(SpilledLines::Link link) const;
 
  private:
   const Options options_;
   std::mutex mutex_;
-  std::unique_ptr<Medium> medium_;  // from the first piece on
+  std::unique_ptr<Medium> medium_;  // from the first piece until `finish`
+  File file_;                       // after that
   uint64_t size_ = 0;
 };
 

@@ -41,6 +41,8 @@ void Pages::populate(size_t bytes, size_t from) const {
   }
 }
 
+void Pages::release() const { ::madvise(data_, size_, MADV_DONTNEED); }
+
 Pages::~Pages() { ::munmap(data_, size_); }
 
 }  // namespace prefixsort

@@ -21,6 +21,8 @@ class Pages {
   size_t size() const { return size_; }
   // Makes bytes resident at once, which is quicker than page by page.
   void populate(size_t bytes, size_t from = 0) const;
+  // Gives all back to the kernel, with what it holds.
+  void release() const;
 
  private:
   char* data_;

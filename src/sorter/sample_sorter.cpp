@@ -1,5 +1,8 @@
 #include "sorter/sample_sorter.h"
 
+#include <cmath>
+
+#include "format/cdx_fold.h"
 #include "sorter/crew.h"
 #include "sorter/sort_chunks.h"
 #include "strings/lcp.h"
@@ -9,16 +12,13 @@ namespace {
 
 constexpr uint64_t kLeastThreadBytes = 48 << 20;
 constexpr uint64_t kPackingBytes = 5 * kMaxKeyBytes;  // for the copies of a long key on its way into a block
+constexpr uint64_t kDealingBytes = Chunk::kMinBytes + (2 * kReaderMemoryBytes);
 constexpr uint64_t kSampleKeys = 16 << 10;
+constexpr uint64_t kBucketBytes = 256 << 10;
+constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
 
-// Beside its pages, a thread has a chunk, and may hold a piece of a spill file and the blocks of one chunk.
-uint64_t pages_bytes_for(uint64_t memory_bytes, size_t threads, uint64_t chunk_bytes, uint64_t piece_bytes) {
-  const uint64_t thread_bytes =
-      (threads > 1 ? 2 : 1) * (kReaderMemoryBytes + chunk_bytes) + piece_bytes + kPackingBytes;
-  return std::max(memory_bytes - (memory_bytes / 32), threads * (thread_bytes + (4 << 20))) -
-         (threads * thread_bytes);
-}
+constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files
 
 ReadLines lines_of(StoredLineReader& reader) { return std::bind_front(&StoredLineReader::read, &reader); }
 
@@ -52,11 +52,12 @@ std::string outermost_key(const Bucket& bucket, size_t most_bytes, auto is_beyon
 SampleSorter::SampleSorter(LineReader& input, Options options)
     : options_(std::move(options)),
       threads_(std::clamp<uint64_t>(options_.memory_bytes / kLeastThreadBytes, 1, options_.threads)),
-      chunk_bytes_(std::clamp<uint64_t>(options_.memory_bytes / threads_ / 32, Chunk::kMinBytes, 32 << 20)),
-      piece_bytes_(std::min<uint64_t>(options_.memory_bytes / threads_ / 32, 4 << 20)),
-      pages_bytes_(pages_bytes_for(options_.memory_bytes, threads_, chunk_bytes_, piece_bytes_)),
-      pool_(2 *
-            (pages_bytes_ + (threads_ * (Chunk::kMinBytes + (4 * kMostBuckets * PagePool::kPageBytes))))) {
+      piece_bytes_(std::clamp<uint64_t>(options_.memory_bytes / threads_ / 128, 512 << 10, 4 << 20)),
+      thread_bytes_(((options_.memory_bytes / 64 * 63) - (options_.bypass_cache ? kDirectBuffersBytes : 0)) /
+                        threads_ -
+                    piece_bytes_),
+      chunk_bytes_(std::clamp<uint64_t>(thread_bytes_ / 64, Chunk::kMinBytes, 32 << 20)),
+      pool_(2 * threads_ * (thread_bytes_ + (4 * kMostBuckets * PagePool::kPageBytes))) {
   std::deque<LineReader> siblings;
   std::vector<LineReader*> all_readers = {&input};
   while (all_readers.size() < threads_)
@@ -69,11 +70,20 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
   first->fill(read, SIZE_MAX);
 
   const auto bytes = static_cast<uint64_t>(static_cast<double>(options_.expected_bytes) * input.expansion());
-  if (bytes > options_.cheap_bytes) spill_codec_ = Codec::kLight;
+  if (bytes > options_.cheap_bytes)
+    spill_codec_ = is_cdx_line(first->lines()) ? Codec::kFields : Codec::kLight;
+  // What a thread packs waits for the other threads' buckets, and may be as large as its chunk.
+  const uint64_t chunks = threads_ > 1 ? 2 : 1;
+  // Where few of the lines could stay in memory, all of it is used for pages in one pass, and for chunks in
+  // the other.
+  spills_all_ = bytes > 4 * options_.memory_bytes;
+  if (spills_all_) chunk_bytes_ = std::min((thread_bytes_ - kPackingBytes) / chunks, Chunk::kMaxBytes);
+  pages_bytes_ =
+      threads_ * (thread_bytes_ - (spills_all_ ? kDealingBytes : (chunks * chunk_bytes_) + kPackingBytes));
   sample_ = LineSample(std::max<uint64_t>(bytes / kSampleKeys, 1 << 10),
                        std::min<uint64_t>(options_.memory_bytes / 128, 16 << 20));
   Bucket all;
-  std::ranges::move(deal(std::move(first), read, all, dealing_for(bytes, pages_bytes_), sample_, &totals_),
+  std::ranges::move(deal(std::move(first), read, all, dealing_for(bytes), sample_, &totals_),
                     std::back_inserter(buckets_));
   siblings.clear();
   share_out(sample_, 0, buckets_.size());
@@ -87,27 +97,37 @@ bool SampleSorter::fits_chunk(const Bucket& bucket) const {
   return bucket.has_one_key || Chunk::memory_for(bucket.bytes, bucket.keys) <= chunk_bytes_;
 }
 
+SpillFile::Options SampleSorter::spilling() const {
+  return {options_.scratch, spill_codec_, options_.bypass_cache, piece_bytes_};
+}
+
 // Lines that fit memory get buckets that fit the cache. Those that must spill get few, since a piece is about
-// twice a bucket's share of memory. But each must fit memory if it can, or its lines would spill again.
-Dealing SampleSorter::dealing_for(uint64_t bytes, uint64_t memory_bytes) {
-  const uint64_t thread_bytes = memory_bytes / threads_;
-  uint64_t buckets = bytes / options_.bucket_bytes;
-  if (bytes > 2 * memory_bytes) {
-    const uint64_t to_fit_chunks = 2 * bytes / chunk_bytes_;
-    const uint64_t for_long_pieces = std::max<uint64_t>(thread_bytes >> 20, 128);
-    buckets = std::max(std::min(to_fit_chunks <= for_long_pieces ? buckets : 0, for_long_pieces),
-                       4 * bytes / memory_bytes);
-  }
-  const uint64_t most_buckets =
-      std::clamp<uint64_t>(thread_bytes / PagePool::kPageBytes / 4, 2, kMostBuckets);
+// twice a bucket's share of memory. But each should fit a chunk, after one pass or else after two.
+Dealing SampleSorter::dealing_for(uint64_t bytes) {
+  const uint64_t thread_bytes = pages_bytes_ / threads_;
+  const uint64_t most = std::clamp<uint64_t>(thread_bytes / PagePool::kPageBytes / 4, 2, kMostBuckets);
+  const uint64_t to_fit = 2 * bytes / (chunk_bytes_ - kMaxKeyBytes);
+  const uint64_t least = to_fit <= most ? to_fit : static_cast<uint64_t>(std::sqrt(to_fit));
+  const uint64_t wanted =
+      std::min(bytes / kBucketBytes, bytes > 2 * pages_bytes_ ? thread_bytes >> 20 : most);
   return {pool_,
-          std::make_shared<SpillFile>(
-              SpillFile::Options{options_.scratch, spill_codec_, options_.bypass_cache, piece_bytes_}),
-          memory_bytes,
+          spilling(),
+          pages_bytes_,
           threads_,
-          std::min<uint64_t>(std::max<uint64_t>(buckets, 64), most_buckets),
+          std::min(std::max({least, wanted, kLeastBuckets}), most),
           options_.memory_bytes / 128,
           options_.progress};
+}
+
+// The buckets that are needed last go first.
+void SampleSorter::spill_until(const std::function<bool()>& has_room) {
+  const auto file = std::make_shared<SpillFile>(spilling());
+  for (auto bucket = buckets_.rbegin(); bucket != buckets_.rend() && !has_room(); ++bucket) {
+    SpilledLines spilled;
+    for (HeldLines& held : std::exchange(bucket->lines.held, {})) file->add(std::move(held), pool_, spilled);
+    if (spilled.file) bucket->lines.spilled.push_back(spilled);
+  }
+  file->finish();
 }
 
 // Gives those of the buckets that will be dealt again their keys of the sample.
@@ -122,8 +142,8 @@ void SampleSorter::share_out(LineSample& sample, size_t begin, size_t end) {
 void SampleSorter::deal_again(size_t index) {
   Bucket parent = std::move(buckets_[index]);
   buckets_.erase(buckets_.begin() + static_cast<ptrdiff_t>(index));
-  Dealing dealing = dealing_for(parent.bytes + (parent.keys * sizeof(KeyRef)), pages_bytes_);
-  // Its own pages are free as soon as they are read. The buckets that are needed last make room for the rest.
+  Dealing dealing = dealing_for(parent.bytes + (parent.keys * sizeof(KeyRef)));
+  // Its own pages are free as soon as they are read.
   uint64_t own_bytes = 0;
   for (const HeldLines& held : parent.lines.held) own_bytes += held.pages.size() * PagePool::kPageBytes;
   const auto free_bytes = [&] {
@@ -131,12 +151,7 @@ void SampleSorter::deal_again(size_t index) {
   };
   const uint64_t wanted_bytes =
       (parent.bytes * 5 / 4) + (threads_ * ((dealing.buckets * PagePool::kPageBytes) + Chunk::kMinBytes));
-  for (auto other = buckets_.rbegin(); other != buckets_.rend() && free_bytes() < wanted_bytes; ++other) {
-    SpilledLines spilled;
-    for (HeldLines& held : std::exchange(other->lines.held, {}))
-      dealing.spill_file->add(std::move(held), pool_, spilled);
-    if (spilled.file) other->lines.spilled.push_back(spilled);
-  }
+  spill_until([&] { return free_bytes() >= wanted_bytes; });
   dealing.pages_bytes = free_bytes();
   dealing.progress = [&](uint64_t) { options_.progress(0); };
 
@@ -150,9 +165,21 @@ void SampleSorter::deal_again(size_t index) {
   share_out(sample, index, index + children.size());
 }
 
-uint64_t SampleSorter::prefix_credit() const {
+uint64_t SampleSorter::prefix_credit(uint64_t wanted) const {
+  constexpr uint64_t kMostSortedBytes = 96 << 20;
   uint64_t credit = 0;
   for (const Bucket& bucket : buckets_) credit += bucket.prefix_credit;
+  Chunk chunk(Chunk::kMinBytes);
+  uint64_t sorted_bytes = 0;
+  for (const Bucket& bucket : buckets_) {
+    if (credit >= wanted || sorted_bytes >= kMostSortedBytes) break;
+    load(chunk, bucket, bucket.lines, nullptr);
+    uint64_t proven = 0;
+    for (SortedKeyCursor keys = chunk.sort(); keys.next();)
+      proven += prefix_credit_of(keys.entry(), keys.distinguishing_bytes());
+    credit += proven - std::min(proven, bucket.prefix_credit);
+    sorted_bytes += chunk.bytes();
+  }
   return credit;
 }
 
@@ -204,6 +231,10 @@ void SampleSorter::sort(const std::function<void(SortedBucket&)>& take,
   std::string last_bound;
   while (!buckets_.empty()) {
     while (!fits_chunk(buckets_.front())) deal_again(0);
+    if (spills_all_) {
+      spill_until([] { return false; });
+      pool_.release();
+    }
     Crew crew(on_failure);
     crew.run(threads_, [&] {
       Chunk chunk(chunk_bytes_);
@@ -211,15 +242,21 @@ void SampleSorter::sort(const std::function<void(SortedBucket&)>& take,
       for (; !crew.has_failed() && !buckets_.empty() && fits_chunk(buckets_.front()); lock.lock()) {
         Bucket bucket = std::move(buckets_.front());
         buckets_.pop_front();
-        SortedBucket sorted{number++,           std::exchange(ordinal, ordinal + bucket.keys),
-                            bucket.lower_bound, common_prefix(last_bound, bucket.lower_bound),
-                            {nullptr, {}},      bucket.has_one_key ? bucket.keys : 1};
+        SortedBucket sorted{number++,
+                            std::exchange(ordinal, ordinal + bucket.keys),
+                            bucket.lower_bound,
+                            common_prefix(last_bound, bucket.lower_bound),
+                            nullptr,
+                            {},
+                            bucket.has_one_key ? bucket.keys : 1};
         last_bound = bucket.lower_bound;
         lock.unlock();
         load(chunk, bucket, std::move(bucket.lines), &pool_);
         invariant(chunk.keys().size() * sorted.copies == bucket.keys,
                   "a bucket has the lines that were dealt to it");
-        sorted.keys = chunk.sort();
+        chunk.sort_all();
+        sorted.text = chunk.lines().data();
+        sorted.keys = chunk.keys();
         take(sorted);
         options_.progress(0);
       }

@@ -23,7 +23,6 @@ class SampleSorter {
     uint64_t cheap_bytes = 0;   // the largest input whose lines may be spilled unpacked
     // Called often, on any thread, with the bytes of input just read. It may throw to stop.
     std::function<void(uint64_t)> progress = [](uint64_t) {};
-    uint64_t bucket_bytes = 512 << 10;
   };
 
   // Reads and deals all input.
@@ -31,7 +30,8 @@ class SampleSorter {
 
   // What is known before any bucket is sorted.
   const Totals& totals() const { return totals_; }
-  uint64_t prefix_credit() const;  // as far as the splitters prove it
+  // As far as the splitters prove it. If that is less than `wanted`, some buckets are sorted to prove more.
+  uint64_t prefix_credit(uint64_t wanted = 0) const;
   std::pair<std::string, std::string> first_and_last_key(size_t most_bytes) const;
   // Gives keys with weights that add up to an estimate of the front-coded bytes, and returns that.
   uint64_t sample(const TakeSampleKey& take);
@@ -44,15 +44,19 @@ class SampleSorter {
 
  private:
   bool fits_chunk(const Bucket& bucket) const;
-  Dealing dealing_for(uint64_t bytes, uint64_t memory_bytes);
+  SpillFile::Options spilling() const;
+  Dealing dealing_for(uint64_t bytes);
+  void spill_until(const std::function<bool()>& has_room);
   void share_out(LineSample& sample, size_t begin, size_t end);
   void deal_again(size_t index);
 
   const Options options_;
   const size_t threads_;
-  const uint64_t chunk_bytes_;
   const uint64_t piece_bytes_;
-  const uint64_t pages_bytes_;
+  const uint64_t thread_bytes_;  // for its pages, its chunk and its packing
+  uint64_t chunk_bytes_;
+  uint64_t pages_bytes_ = 0;
+  bool spills_all_ = false;
   PagePool pool_;
   Codec spill_codec_ = Codec::kNone;
   Totals totals_;

@@ -56,6 +56,7 @@ class SampleSorterTest : public testing::Test {
     SampleSorter sorter = read(keys);
     EXPECT_EQ(sorter.totals(), totals);
     EXPECT_LE(credit_ = sorter.prefix_credit(), credit);
+    EXPECT_LE(sorter.prefix_credit(UINT64_MAX), credit);
     if (!keys.empty()) {
       EXPECT_EQ(sorter.first_and_last_key(50),
                 std::pair(expected.begin()->first.substr(0, 50), expected.rbegin()->first.substr(0, 50)));
@@ -75,9 +76,10 @@ class SampleSorterTest : public testing::Test {
       EXPECT_TRUE(bucket.lower_bound <= entries.at(at).key &&
                   (at == 0 || entries[at - 1].key < bucket.lower_bound));
       EXPECT_LE(bucket.shared_bytes, at == 0 ? 0 : naive_lcp(entries[at - 1].key, bucket.lower_bound));
-      for (; bucket.keys.next(); ++at, ++found) {
-        ASSERT_TRUE(bucket.keys.entry().key == entries.at(at).key);
-        ASSERT_EQ(bucket.keys.entry().count * bucket.copies, entries[at].count);
+      uint64_t ordinal = bucket.first_ordinal;
+      for (const KeyRef& key : bucket.keys) {
+        ASSERT_TRUE(std::string_view(bucket.text + key.offset, key.length) == entries.at(at).key);
+        if ((ordinal += bucket.copies) == ordinals[at + 1]) ++at, ++found;
       }
     });
     EXPECT_EQ(found, entries.size());
@@ -111,7 +113,7 @@ TEST_F(SampleSorterTest, SortsMoreThanItsMemoryInAnyOrder) {
   for (int order = 0; order < 3; ++order) {
     SCOPED_TRACE(order);
     options_.cheap_bytes = order == 1 ? UINT64_MAX : 0;
-    options_.bypass_cache = has_hint_ = order != 2;
+    has_hint_ = order != 2;
     expect_sorts(keys);
     EXPECT_GT(credit_, 4 * keys.size());
     order == 0 ? std::ranges::sort(keys) : std::ranges::reverse(keys);
@@ -120,7 +122,8 @@ TEST_F(SampleSorterTest, SortsMoreThanItsMemoryInAnyOrder) {
 
 TEST_F(SampleSorterTest, ThreadsShareTheSpillFileAndDealAgainTogether) {
   options_.threads = 2;
-  options_.memory_bytes = 96 << 20;
+  options_.memory_bytes = 100 << 20;
+  options_.bypass_cache = true;
   std::vector<std::string> keys = paths(30'000);
   for (std::string& key : keys) key.resize(3000, '.');
   std::sort(keys.begin(), keys.begin() + 5000);

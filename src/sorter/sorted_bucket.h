@@ -10,8 +10,9 @@ struct SortedBucket {
   uint64_t first_ordinal = 0;    // how many keys the earlier buckets have
   std::string_view lower_bound;  // above all of those keys, and not above any of its own
   size_t shared_bytes = 0;       // that the last of those keys shares with that bound, at least
-  SortedKeyCursor keys;
-  uint64_t copies = 1;  // by which each count is to be multiplied
+  const char* text = nullptr;
+  std::span<const KeyRef> keys;  // as `sort_keys` leaves them
+  uint64_t copies = 1;           // that each of those stands for
 };
 
 }  // namespace prefixsort

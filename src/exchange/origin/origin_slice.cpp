@@ -36,6 +36,9 @@ OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_byt
 void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
                        std::string_view secret, const Preface& preface) {
   if (request.step() == pb::SliceRequest::HEADS) {
+    if (runs.size() == 1 && packing_.sends_blocks() && !packing_.model->empty() &&
+        runs[0]->key_model()->id() == packing_.model->id())
+      return open_stored({*runs[0], bounds, packing_.whole_keys, scratch_});
     if (!packing_.whole_keys || !try_whole_keys({runs, bounds}, bounds.from, local_))
       open_heads([&] { return SliceCursor(runs, bounds); }, bounds.from, packing_.long_heads);
     return;
@@ -54,8 +57,12 @@ void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, 
   try_whole_keys({runs, bounds}, rebuilds ? std::string_view() : bounds.from, true, preface);
 }
 
-void OriginSlice::open(StoredSlice slice) {
-  whole_keys_ = last_step_ = (packing_.whole_keys || slice.notes.extents.empty()) && try_blocks(slice, true);
+void OriginSlice::open(const SlicePlace& place, const Bounds& bounds) {
+  open_stored({place, packing_.model, bounds.from, scratch_});
+}
+
+void OriginSlice::open_stored(StoredSlice slice) {
+  whole_keys_ = last_step_ = (packing_.whole_keys || slice.blocks.empty()) && try_blocks(slice, true);
   if (whole_keys_) return;
   const bool tries_heads = packing_.has_tail_code() && slice.notes.can_send_heads();
   if (tries_heads && try_blocks(slice, false)) {
@@ -69,7 +76,7 @@ void OriginSlice::open(StoredSlice slice) {
 
 bool OriginSlice::try_blocks(const StoredSlice& slice, bool with_tails) {
   PacketWriter out = start_reply();
-  for (SliceBlocks blocks(slice); const auto block = blocks.next();)
+  for (SpillBuffer::Reader blocks(slice.blocks); const auto block = next_block(blocks);)
     with_tails ? out.add_block(*block) : out.add_block(block_without_tails(*block));
   out.finish();
   spent_bytes_ = out.cost_bytes();
@@ -249,7 +256,7 @@ void OriginSlice::extend_stored_heads(uint64_t asks_left, PacketWriter& out) {
 void OriginSlice::send_tails() {
   PacketWriter out = start_reply();
   if (stored_) {
-    for (SliceBlocks blocks(*stored_); const auto block = blocks.next();) {
+    for (SpillBuffer::Reader blocks(stored_->blocks); const auto block = next_block(blocks);) {
       if (const std::string_view tails = tails_of_block(*block); !tails.empty()) out.add_block(tails);
     }
   }
@@ -260,6 +267,7 @@ void OriginSlice::send_tails() {
   }
   out.finish();
   unsent_.clear();
+  stored_.reset();
   last_step_ = true;
 }
 

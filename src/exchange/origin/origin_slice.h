@@ -43,12 +43,13 @@ class OriginSlice {
   void open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
             std::string_view secret, const Preface& preface = {});
   // The same for HEADS.
-  void open(StoredSlice slice);
+  void open(const SlicePlace& place, const Bounds& bounds);
   // Takes the step, and answers with the first or next packet of its reply.
   pb::SliceReply answer(const pb::SliceRequest& request);
   bool finished() const { return last_step_ && !reply_reader_; }
 
  private:
+  void open_stored(StoredSlice slice);
   void open_heads(auto new_cursor, std::string_view from, bool long_heads);
   bool try_whole_keys(SliceCursor cursor, std::string_view before, bool is_paid, const Preface& preface = {});
   bool try_blocks(const StoredSlice& slice, bool with_tails);

@@ -16,8 +16,8 @@
 
 namespace prefixsort {
 
-// Where the slices of a packed run lie, as far as it is written. This is kept only in memory: without it, the
-// run is read like any other. Thread-safe.
+// Where the slices of a packed run lie, as far as it is written. This is kept only in memory: without it, a
+// slice is found by the run's index, and costs some decoding. Thread-safe.
 class SliceTable {
  public:
   static constexpr size_t kWholeRun = SIZE_MAX - 1;  // in place of a range
@@ -25,7 +25,7 @@ class SliceTable {
   // Returns false if the range can be served now. Otherwise `resume` is called once it can, or never will be.
   bool defer(size_t range, const std::function<void()>& resume);
   // Nothing unless that range is written, and was cut and packed by this plan.
-  std::optional<StoredSlice> find(const Plan& plan, size_t range) const;
+  std::optional<SlicePlace> find(const Plan& plan, size_t range) const;
   // The run is in the store, or has been given up.
   void close() { reach(SIZE_MAX); }
   bool is_closed() const;
@@ -35,9 +35,8 @@ class SliceTable {
   void reach(size_t ranges);
 
   mutable std::mutex mutex_;
-  std::shared_ptr<const File> file_;
   uint64_t plan_id_ = 0;
-  std::vector<SliceNotes> slices_;  // of the ranges that are written
+  std::vector<SlicePlace> slices_;  // of the ranges that are written
   size_t reached_ = 0;
   std::multimap<size_t, std::function<void()>> deferred_;  // by range
 };
@@ -68,7 +67,9 @@ class RunPacker {
 
  private:
   class BucketPacker;
+  struct Sums;
   struct Block;
+  Codec general_codec() const;
   void write(const Block& block);
   void publish();
 
@@ -83,7 +84,8 @@ class RunPacker {
   bool is_given_up_ = false;
 
   KeyFileWriter file_;
-  std::deque<SliceNotes> unpublished_;
+  const std::shared_ptr<const File> readable_;
+  std::deque<SlicePlace> unpublished_;
   size_t published_ = 0;
   uint64_t prefix_credit_ = 0;
   uint64_t front_coded_bytes_ = 0;

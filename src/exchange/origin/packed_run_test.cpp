@@ -89,7 +89,7 @@ TEST(PackedRun, DamageIsNoticedBeforeItIsSent) {
   exchange.pack_runs(origins, {});
   File::open_for_writing(exchange.sources[0][0]->path()).write_at(20, "damage");
   OriginSlice slice(exchange.budget, exchange.options.packing, 1000);
-  EXPECT_THROW(slice.open(exchange.options.stored.at(0)), Error);
+  EXPECT_THROW(slice.open(exchange.options.stored.at(0), {}), Error);
 }
 
 TEST(SliceTable, DefersARangeUntilItIsWrittenOrTheRunHasEnded) {
@@ -106,9 +106,12 @@ TEST(SliceTable, DefersARangeUntilItIsWrittenOrTheRunHasEnded) {
   pack_in_buckets({{"a", 1}, {"b" + random_text(random, 600'000), 1}}, random, packer);
   EXPECT_EQ(resumed, std::vector<size_t>{0});
   EXPECT_FALSE(table.find(plan, 1));
-  const std::optional<StoredSlice> first = table.find(plan, 0);
+  const std::optional<SlicePlace> first = table.find(plan, 0);
   ASSERT_TRUE(first);
-  expect_entries(StoredSliceCursor(*first), {{"a", 1}});
+  SpillBudget budget{.folder = folder.path()};
+  Scratch scratch(budget);
+  const StoredSlice slice(*first, KeyModel::none(), "", scratch);
+  expect_entries(StoredSliceCursor(slice), {{"a", 1}});
   packer.finish();
   EXPECT_EQ(resumed.size(), 2U);
   table.close();

@@ -34,7 +34,7 @@ struct Packing {
   }
   bool has_tail_code() const;
   // Whether slices that can pay for it travel as the blocks of a packed run.
-  bool sends_blocks() const { return !fast_network && (whole_keys || (long_heads && has_tail_code())); }
+  bool sends_blocks() const { return whole_keys || (long_heads && has_tail_code()); }
 };
 
 // What origins and owners must agree on.

@@ -1,6 +1,7 @@
 #include "node/origin/packing_sort.h"
 
 #include "exchange/planning/sampling.h"
+#include "format/cdx_fold.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
 #include "sorter/sample_sorter.h"
@@ -20,7 +21,7 @@ SampleSorter::Options sorter_options(NodeContext& node, const Task& task, uint64
           .expected_bytes = expected_bytes,
           .scratch = node.store.scratch(),
           .bypass_cache = bypass_cache,
-          .cheap_bytes = std::min(room_bytes / 3, 4 * node.limits.sort_bytes),
+          .cheap_bytes = std::min(room_bytes / 3, 16 * node.limits.sort_bytes),
           .progress = [&](uint64_t bytes) {
             node.input_bytes += bytes;
             task.check();
@@ -36,6 +37,47 @@ SourceRuns preview_of(const SampleSorter& sorter, const NodeContext& node) {
   SourceRuns runs;
   runs.push_back(std::make_unique<KeyFile>(File::open(run.path())));
   return runs;
+}
+
+// Sorting in chunks and merging them is cheaper for three kinds of keys. See journal/runs-in-wire-form.md.
+bool suits_packing(std::string_view first_lines) {
+  constexpr size_t kMostMeanBytes = 1500;
+  constexpr size_t kTrialBytes = 32 << 10;
+  Chunk chunk(Chunk::kMinBytes);
+  if (!chunk.fill([&](char* out, size_t capacity) { return first_lines.copy(out, capacity); }, 1))
+    return false;
+  // Long keys are few, so they cost more to move to a bucket than to merge.
+  const std::span<const KeyRef> keys = chunk.keys();
+  if (chunk.bytes() > kMostMeanBytes * keys.size()) return false;
+
+  // Keys in order give no splitters for those that follow, and would all be dealt twice.
+  const auto view = [&](const KeyRef& key) { return chunk.lines().substr(key.offset, key.length); };
+  constexpr size_t kSteps = 32;
+  size_t rises = 0;
+  for (size_t step = 0; step < kSteps; ++step)
+    rises +=
+        view(keys[step * (keys.size() - 1) / kSteps]) < view(keys[(step + 1) * (keys.size() - 1) / kSteps])
+            ? 1
+            : 0;
+  if (rises == 0 || rises == kSteps) return false;
+
+  // Keys that go on at random cannot pay for their blocks, unless they are CDX lines, whose tails go apart.
+  if (is_cdx_line(view(keys[0]))) return true;
+  std::string texts;
+  uint64_t text_bytes = 0;
+  uint64_t prefix_bytes = 0;
+  for (SortedKeyCursor sorted = chunk.sort(); sorted.next();) {
+    const Entry& entry = sorted.entry();
+    prefix_bytes += sorted.distinguishing_bytes() * entry.count;
+    text_bytes += entry.key.size() - entry.lcp + 1;
+    if (texts.size() * chunk.bytes() <= text_bytes * kTrialBytes)
+      texts.append(entry.key.substr(entry.lcp)) += '\n';
+  }
+  std::string packed;
+  pack(texts, Codec::kQuick, packed);
+  // All keys together prove much longer prefixes than these few, and a model packs better.
+  constexpr uint64_t kLeeway = 8;
+  return text_bytes * packed.size() / texts.size() <= kLeeway * prefix_bytes;
 }
 
 // However the sort ends, the calls that wait for it must go on.
@@ -54,9 +96,13 @@ class ListedTable {
 
 }  // namespace
 
-bool should_pack(const pb::SortSplits& command, uint64_t expected_bytes) {
-  constexpr uint64_t kLeastBytes = 16 << 20;
-  return !command.later_night() && !command.has_removals() && expected_bytes >= kLeastBytes;
+bool should_pack(const pb::SortSplits& command, uint64_t expected_bytes, LineReader& input) {
+  constexpr double kLeastBytes = 32 << 20;  // smaller jobs send short heads
+  constexpr double kMostExpansion = 16;
+  const auto bytes = static_cast<double>(expected_bytes);
+  if (command.later_night() || command.has_removals() || bytes * kMostExpansion < kLeastBytes) return false;
+  const std::string_view first_lines = input.peek();
+  return bytes * input.expansion() >= kLeastBytes && suits_packing(first_lines);
 }
 
 Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
@@ -67,7 +113,8 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
   pb::SourceMetadata metadata = describe(sorter.totals());
   KeySampler sampler(node.limits.sample_bytes);
   metadata.set_front_coded_bytes(sorter.sample(sampler.taker()));
-  metadata.set_prefix_credit(sorter.prefix_credit());
+  constexpr uint64_t kCreditForGoodModel = 12 << 20;  // see size_job
+  metadata.set_prefix_credit(sorter.prefix_credit(kCreditForGoodModel));
   std::tie(*metadata.mutable_first_key(), *metadata.mutable_last_key()) =
       sorter.first_and_last_key(kNotedKeyBytes);
 
@@ -79,7 +126,7 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
   RunPacker packer(run.path(),
                    {.plan = loaded ? &loaded->plan : nullptr,
                     .plain_codec = sorter.totals().bytes <= options.cheap_bytes ? Codec::kNone : Codec::kFast,
-                    .read_bytes = std::min<uint64_t>(node.limits.merge_bytes / 4, 2 << 20),
+                    .read_bytes = run_read_bytes(node.buffers),
                     .note_block = sampler.taker()},
                    *slices.table);
   // Merges free the slots that keep the link busy, so the sort takes only what they leave of the cores.

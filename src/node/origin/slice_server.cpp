@@ -96,9 +96,9 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
   const pb::FileName file = file_name(session.job, pb::KIND_SOURCE, request.source());
   node_.store.check_on_failure(file, [&] {
     const auto table = may_take_blocks(request) ? table_for(session.job, request) : nullptr;
-    if (auto stored = table ? table->find(loaded->plan, request.range()) : std::nullopt) {
+    if (const auto place = table ? table->find(loaded->plan, request.range()) : std::nullopt) {
       node_.store.info(file);  // throws if it has been set aside
-      return slice.open(std::move(*stored));
+      return slice.open(*place, bounds);
     }
     session.runs = runs_of(file);
     if (removals)
