@@ -170,12 +170,13 @@ void BlockBuilder::pack_columns() {
   text::pack_text(model_->codes().word_model(), columns_.text.view(), Padded(columns_.numbers.view()), body_);
   const size_t model_bytes = body_.size() - start;
   const size_t losses = std::exchange(losses_, 0);
-  general_share_ *= 0.997;
+  general_share_ *= 0.999;
   if (static_cast<double>(model_bytes) <= general_share_ * raw_bytes) return;
   spare_.clear();
   pack_generally(spare_);
-  general_share_ = static_cast<double>(spare_.size()) / raw_bytes;
-  if (model_bytes <= spare_.size()) return;
+  const size_t general_bytes = spare_.size() + (spare_.size() / 32);  // it is slower to unpack
+  general_share_ = static_cast<double>(general_bytes) / raw_bytes;
+  if (model_bytes <= general_bytes) return;
   body_.replace(start, std::string::npos, spare_);
   losses_ = losses + 1;
   general_blocks_left_ = std::min(losses_ / 4, kMostBlocksBetweenTries);

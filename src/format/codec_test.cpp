@@ -455,10 +455,17 @@ TEST(TextModelTest, PaysEvenWhenSmall) {
 
 TEST(TextModelTest, IsEmptyWhereItWouldNotHelp) {
   Random random(10);
-  for (const std::string& sample :
-       {std::string(), std::string("a\n"), noise(random, 200'000), std::string(200'000, 'x'),
-        std::string(200'000, '\n'), draw(random, kBase64, 200'000)})
+  for (const std::string& sample : {std::string(), std::string("a\n"), noise(random, 200'000),
+                                    std::string(200'000, 'x'), std::string(200'000, '\n')})
     EXPECT_TRUE(TextModel::train(sample, 100'000).empty()) << sample.substr(0, 5);
+}
+
+TEST(TextModelTest, PacksRandomIdentifiersToTheirEntropy) {
+  Random random(21);
+  const TextModel model(TextModel::train(draw(random, kBase64, 200'000), 100'000));
+  std::string packed;
+  text::pack_text(model.tables().model, draw(random, kBase64, 100'000), {}, packed);
+  EXPECT_LT(packed.size(), 75'500U);
 }
 
 }  // namespace

@@ -40,11 +40,12 @@ Sample divide(std::string_view text, size_t most_bytes) {
   return sample;
 }
 
-// Returns nothing unless the model beats zstd by a fiftieth on text that it has not seen.
+// Returns nothing unless the model does about as well as zstd on text that it has not seen. It unpacks in a
+// third of the time, and in smaller blocks.
 std::string store_if_useful(std::string_view plain, std::string_view unseen) {
   std::string packed;
   pack(unseen, Codec::kSmall, packed);
-  const size_t most_bytes = packed.size() - (packed.size() / 50);
+  const size_t most_bytes = std::min(packed.size() + (packed.size() / 50), unseen.size() * 7 / 8);
   ByteReader reader(plain);
   text::pack_text(text::Model(reader), unseen, {}, packed.erase());
   std::string stored;

@@ -48,6 +48,17 @@ class BitWriter {
     held_bits_ += bits;
   }
 
+  // For a caller that writes many bits itself, after those that are held, and then has them adopted.
+  char* next_byte() const { return at_; }
+  uint64_t held() const { return held_; }
+  unsigned held_bits() const { return held_bits_; }
+  void adopt(size_t bits) {
+    at_ += (held_bits_ + bits) / 8;
+    held_bits_ = (held_bits_ + bits) % 8;
+    held_ = low_bits(static_cast<uint8_t>(*at_), held_bits_);
+    *at_ = static_cast<char>(held_);
+  }
+
   const char* end() const { return at_ + (held_bits_ + 7) / 8; }
 
  private:

@@ -13,13 +13,8 @@ inline Quarters quarters_at(const Element* base, const uint32_t* places) {
   Quarters rows;
 #pragma unroll
   for (size_t i = 0; i < 4; ++i) {
-    const auto at = [&](size_t row) {
-      return load_as<VectorOf<uint32_t, 4>>(base +
-                                            computed<size_t>(load_as<uint16_t>(places + i + (4 * row))));
-    };
-    rows[i] = __builtin_shufflevector(__builtin_shufflevector(at(0), at(1), 0, 1, 2, 3, 4, 5, 6, 7),
-                                      __builtin_shufflevector(at(2), at(3), 0, 1, 2, 3, 4, 5, 6, 7), 0, 1, 2,
-                                      3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+    rows[i] = load_quarters(
+        [&](size_t at) { return base + computed<size_t>(load_as<uint16_t>(places + i + (4 * at))); });
   }
 #pragma unroll
   for (size_t round = 0; round < 2; ++round) {

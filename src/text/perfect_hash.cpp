@@ -8,7 +8,7 @@ namespace prefixsort::text {
 
 PerfectHash::PerfectHash(std::span<const uint32_t> keys)
     : shift_(32 - std::clamp<unsigned>(std::bit_width(keys.size() + keys.size() / 4), 3, 16)),
-      moves_((slots() / 4) + 1) {
+      moves_(slots() / 4) {
   // About every other try succeeds. If none does, a few keys share slots, which costs only compression.
   for (int tries = 0; !place_all(keys) && tries < 30; ++tries) multiplier_ *= 0xde82ef95;
 }
@@ -36,7 +36,7 @@ bool PerfectHash::place_all(std::span<const uint32_t> keys) {
     for (size_t bucket = 0; bucket < moves_.size(); ++bucket) {
       const auto members = members_of(bucket);
       if (members.size() != size) continue;
-      uint16_t& move = moves_[bucket];
+      uint32_t& move = moves_[bucket];
       for (size_t tries = 0;
            std::ranges::any_of(members, [&](auto key) { return taken[home_of(key) ^ move]; });) {
         if (++tries == slots()) return false;

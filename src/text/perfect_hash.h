@@ -17,7 +17,7 @@ class PerfectHash {
   size_t slots() const { return size_t{1} << (32 - shift_); }
   uint32_t slot(uint32_t key) const { return home_of(key) ^ moves_[bucket_of(key)]; }
   [[gnu::always_inline]] Vector slot(Vectors cpu, Vector keys) const {
-    return home_of(keys) ^ (cpu.gather(moves_.data(), bucket_of(keys)) & UINT16_MAX);
+    return home_of(keys) ^ cpu.gather(moves_.data(), bucket_of(keys));
   }
   size_t memory_bytes() const { return std::span(moves_).size_bytes(); }
 
@@ -34,7 +34,7 @@ class PerfectHash {
 
   uint32_t shift_;
   uint32_t multiplier_ = 0x7f4a7c15;
-  std::vector<uint16_t> moves_;  // by bucket, and one that may be read
+  std::vector<uint32_t> moves_;  // by bucket
 };
 
 }  // namespace prefixsort::text

@@ -12,11 +12,11 @@ namespace prefixsort::text {
 inline unsigned alphabet_of(uint32_t body_class) { return (body_class - kFirstRunClass) / kMostRunBytes; }
 inline unsigned run_size_of(uint32_t body_class) { return (body_class - kFirstRunClass) % kMostRunBytes + 1; }
 
-// The characters of an alphabet of 2^n, 32 at a time.
+// The characters of an alphabet of 2^n, 64 at a time.
 template <unsigned kAlphabet>
 struct PlainDigits {
-  using Bytes __attribute__((ext_vector_type(32))) = int8_t;
-  using Eights __attribute__((ext_vector_type(4))) = uint64_t;
+  using Bytes = VectorOf<uint8_t, 64>;
+  using Eights = VectorOf<uint64_t, 8>;
   static constexpr const Radix& kRadix = kRadixes[kAlphabet];
   static constexpr unsigned kBits = std::countr_zero(kRadix.size);
 
@@ -34,49 +34,64 @@ struct PlainDigits {
   template <unsigned kFirst = 0>
   [[gnu::always_inline]] static void for_each_stretch(auto visit) {
     constexpr unsigned kEnd = stretch_end(kFirst);
-    visit(int8_t{kFirst}, int8_t{kEnd - 1});
+    visit(uint8_t{kFirst}, uint8_t{kEnd - 1});
     if constexpr (kEnd < kRadix.size) for_each_stretch<kEnd>(visit);
   }
 
-  [[gnu::always_inline]] static void put(const char* text, int count, BitWriter& bits) {
-    Bytes characters;
-    std::memcpy(&characters, text, sizeof characters);
-    Bytes digits = 0;
-    for_each_stretch([&](int8_t first, int8_t last) __attribute__((always_inline)) {
-      const int8_t low = kRadix.characters[first];
-      digits |= (characters >= low) & (characters <= static_cast<int8_t>(kRadix.characters[last])) &
-                (characters - static_cast<int8_t>(low - first));
-    });
-    auto eights = __builtin_bit_cast(Eights, digits);
-#pragma unroll
-    for (const unsigned size : {1, 2, 4})
-      eights = (eights & mask(size, 16 * size)) | (eights >> (8 * size) & mask(size, 16 * size))
-                                                      << (size * kBits);
-#pragma unroll
-    for (int at = 0; at < 4; ++at) {
-      const unsigned size_bits = kBits * std::clamp(count - (8 * at), 0, 8);
-      bits.put(low_bits(eights[at], size_bits), size_bits);
-    }
+  // In each 16 bytes, moves the second eight digits from one place to another.
+  template <size_t kFrom, size_t kTo, size_t... kAt>
+  [[gnu::always_inline]] static Bytes moved(Bytes bytes, std::index_sequence<kAt...> /*all*/) {
+    return __builtin_shufflevector(bytes, bytes,
+                                   (kAt % 16 < kTo ? kAt : (kAt / 16 * 16) + ((kAt + kFrom - kTo) % 16))...);
   }
 
-  [[gnu::always_inline]] static void take(BitReader& bits, int count, char* text) {
-    Eights eights;
+  [[gnu::always_inline]] static void put(const char* text, size_t count, BitWriter& bits) {
+    const unsigned shift = bits.held_bits();
+    char* out = bits.next_byte();
+    Eights carried = bits.held();
+    for (size_t at = 0; at <= count; at += sizeof(Bytes)) {
+      const auto characters = load_as<Bytes>(text + at);
+      Bytes digits = 0;
+      for_each_stretch([&](uint8_t first, uint8_t last) __attribute__((always_inline)) {
+        const Bytes above = characters - static_cast<uint8_t>(kRadix.characters[first]);
+        digits = above <= static_cast<uint8_t>(last - first) ? above + first : digits;
+      });
+      auto eights = __builtin_bit_cast(Eights, digits);
 #pragma unroll
-    for (unsigned at = 0; at < 4; ++at) eights[at] = bits.peek(at * kBits);
-    bits.skip(kBits * std::min(count, 32));
+      for (const unsigned size : {1, 2, 4})
+        eights = (eights & mask(size, 16 * size)) | (eights & ~mask(size, 16 * size)) >> (size * (8 - kBits));
+      const Eights last = carried;
+      carried = eights >> ((8 * kBits) - shift);
+      eights = eights << shift | __builtin_shufflevector(last, carried, 7, 8, 9, 10, 11, 12, 13, 14);
+      const Bytes joined = moved<8, kBits>(__builtin_bit_cast(Bytes, eights), std::make_index_sequence<64>());
 #pragma unroll
-    for (const unsigned size : {4, 2, 1})
-      eights = (eights & mask(size, 16 * size)) | (eights >> (size * kBits) & mask(size, 16 * size))
-                                                      << (8 * size);
-    const auto digits = __builtin_bit_cast(Bytes, eights);
-    Bytes characters = digits;
-    int8_t added = 0;
-    for_each_stretch([&](int8_t first, int8_t /*last*/) __attribute__((always_inline)) {
-      const auto more = static_cast<int8_t>(kRadix.characters[first] - first - added);
-      characters += (digits >= first) & more;
-      added = static_cast<int8_t>(added + more);
-    });
-    std::memcpy(text, &characters, sizeof characters);
+      for (const auto some : {joined.lo.lo, joined.lo.hi, joined.hi.lo, joined.hi.hi})
+        std::memcpy(std::exchange(out, out + (2 * kBits)), &some, sizeof some);
+    }
+    bits.adopt(count * kBits);
+  }
+
+  [[gnu::always_inline]] static void take(BitReader& bits, size_t count, char* text) {
+    const char* in = bits.next_byte();
+    for (size_t at = 0; at < count; at += sizeof(Bytes), in += 8 * kBits) {
+      const auto joined = __builtin_bit_cast(
+          Bytes,
+          load_quarters([&](size_t i) __attribute__((always_inline)) { return in + (2 * kBits * i); }));
+      auto eights = __builtin_bit_cast(Eights, moved<kBits, 8>(joined, std::make_index_sequence<64>()));
+      eights >>= bits.bits_taken_of_next_byte();
+#pragma unroll
+      for (const unsigned size : {4, 2, 1})
+        eights = (eights & mask(size, 16 * size)) |
+                 (eights << (size * (8 - kBits)) & mask(size, 16 * size) << (8 * size));
+      const auto digits = __builtin_bit_cast(Bytes, eights);
+      Bytes characters = digits;
+      for_each_stretch([&](uint8_t first, uint8_t /*last*/) __attribute__((always_inline)) {
+        characters =
+            digits >= first ? digits + static_cast<uint8_t>(kRadix.characters[first] - first) : characters;
+      });
+      std::memcpy(text + at, &characters, sizeof characters);
+    }
+    bits.skip(count * kBits);
   }
 };
 
@@ -116,33 +131,30 @@ template <unsigned kAlphabet>
     text[i] = kRadix.characters[value / kRadix.weights[i] % kRadix.size];
 }
 
-// Reads up to 32 characters more.
-[[gnu::always_inline]] inline void put_run(unsigned alphabet, int size, const char* text, BitWriter& bits) {
+// Reads up to 64 characters more, and writes up to 64 bytes more.
+[[gnu::always_inline]] inline void put_run(unsigned alphabet, size_t size, const char* text,
+                                           BitWriter& bits) {
   with_alphabet(alphabet, [&]<unsigned kAlphabet>() __attribute__((always_inline)) {
     static constexpr const Radix& kRadix = kRadixes[kAlphabet];
-    constexpr int kStep = std::has_single_bit(kRadix.size) ? 32 : kRadix.group;
-    for (int left = size; left > 0; left -= kStep, text += kStep) {
-      if constexpr (std::has_single_bit(kRadix.size)) {
-        PlainDigits<kAlphabet>::put(text, left, bits);
-      } else {
-        const unsigned count = std::min(left, kStep);
-        bits.put(value_of_group<kAlphabet>(text, count), kRadix.bits[count]);
-      }
+    if constexpr (std::has_single_bit(kRadix.size)) {
+      if (size > 0) PlainDigits<kAlphabet>::put(text, size, bits);
+    } else {
+      for (; size >= kRadix.group; size -= kRadix.group, text += kRadix.group)
+        bits.put(value_of_group<kAlphabet>(text, kRadix.group), kRadix.bits[kRadix.group]);
+      if (size > 0) bits.put(value_of_group<kAlphabet>(text, size), kRadix.bits[size]);
     }
   });
 }
 
-// Writes up to 32 characters more.
-[[gnu::always_inline]] inline void take_run(unsigned alphabet, int size, BitReader& bits, char* text) {
+// Reads up to 64 bytes more, and writes up to 64 characters more.
+[[gnu::always_inline]] inline void take_run(unsigned alphabet, size_t size, BitReader& bits, char* text) {
   with_alphabet(alphabet, [&]<unsigned kAlphabet>() __attribute__((always_inline)) {
     static constexpr const Radix& kRadix = kRadixes[kAlphabet];
-    constexpr int kStep = std::has_single_bit(kRadix.size) ? 32 : kRadix.group;
-    for (int left = size; left > 0; left -= kStep, text += kStep) {
-      if constexpr (std::has_single_bit(kRadix.size)) {
-        PlainDigits<kAlphabet>::take(bits, left, text);
-      } else {
-        write_group<kAlphabet>(bits.take(kRadix.bits[std::min(left, kStep)]), text);
-      }
+    if constexpr (std::has_single_bit(kRadix.size)) {
+      PlainDigits<kAlphabet>::take(bits, size, text);
+    } else {
+      for (size_t at = 0; at < size; at += kRadix.group)
+        write_group<kAlphabet>(bits.take(kRadix.bits[std::min<size_t>(size - at, kRadix.group)]), text + at);
     }
   });
 }

@@ -44,9 +44,10 @@ inline void copy_short(const char* from, size_t size, char* to) {
 #pragma clang attribute pop
 
 [[gnu::target("arch=x86-64-v4,avx512vbmi2")]] inline uint32_t* list_with_vbmi2(const uint64_t* bits,
-                                                                               size_t words, uint32_t* out) {
+                                                                               size_t words, uint32_t* out,
+                                                                               uint32_t start) {
   const Vector counting = (kCounting * 0x04040404) + 0x03020100;
-  Vector first = 0;
+  Vector first = start;
   for (const uint64_t* const end = bits + words; bits < end; out += std::popcount(*bits++), first += 64) {
     Vector places = _mm512_mask_compress_epi8(counting, *bits, counting);
     _mm512_storeu_si512(out, Vector(_mm512_cvtepu8_epi32(places.lo.lo)) + first);
@@ -112,6 +113,14 @@ template <typename Element>
 inline void store(Vector numbers, Element* to) {
   const auto elements = __builtin_convertvector(numbers, VectorOf<Element>);
   std::memcpy(to, &elements, sizeof elements);
+}
+
+// Sixteen bytes from `place_of` each quarter.
+inline Vector load_quarters(auto place_of) {
+  const auto at = [&](size_t quarter) { return load_as<VectorOf<uint32_t, 4>>(place_of(quarter)); };
+  return __builtin_shufflevector(__builtin_shufflevector(at(0), at(1), 0, 1, 2, 3, 4, 5, 6, 7),
+                                 __builtin_shufflevector(at(2), at(3), 0, 1, 2, 3, 4, 5, 6, 7), 0, 1, 2, 3, 4,
+                                 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
 }
 
 // A bit for each answer of a comparison.
@@ -181,15 +190,16 @@ struct Vectors {
   }
 
   // The same for the places of the set bits.
-  uint32_t* list_places(const uint64_t* bits, size_t words, uint32_t* out) const {
+  uint32_t* list_places(const uint64_t* bits, size_t words, uint32_t* out, uint32_t start = 0) const {
 #ifdef __x86_64__
     if (level == CpuLevel::kAvx512 && __builtin_cpu_supports("avx512vbmi2"))
-      return list_with_vbmi2(bits, words, out);
+      return list_with_vbmi2(bits, words, out, start);
 #endif
     for (uint32_t word = 0; word < words && level == CpuLevel::kBase; ++word)
-      out = list_bits(bits[word], 64 * word, out);
+      out = list_bits(bits[word], start + (64 * word), out);
     for (uint32_t at = 0; at < 64 * words && level != CpuLevel::kBase; at += kWidth)
-      out = compress(load_as<uint16_t>(reinterpret_cast<const char*>(bits) + (at / 8)), kCounting + at, out);
+      out = compress(load_as<uint16_t>(reinterpret_cast<const char*>(bits) + (at / 8)),
+                     kCounting + start + at, out);
     return out;
   }
 

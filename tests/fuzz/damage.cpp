@@ -55,7 +55,6 @@ struct PlainModel {
     ByteReader words(fields.sized());
     for (int number = 0; number < 2; ++number) append_varint(words_header, words.varint());
     unpack(words.rest(), kMostPlainBytes, parts[1]);
-    unpack(fields.rest(), kMostPlainBytes, parts[2]);
   }
 
   std::string stored() const {
@@ -65,12 +64,10 @@ struct PlainModel {
                      : ZSTD_compress(tails.data(), tails.size(), parts[0].data(), parts[0].size(), 1));
     std::string words = words_header;
     pack(parts[1], Codec::kNone, words);
-    std::string all = "\1" + sized(tails) + sized(words);
-    pack(parts[2], Codec::kNone, all);
-    return all;
+    return "\1" + sized(tails) + sized(words);
   }
 
-  std::array<std::string, 3> parts;
+  std::array<std::string, 2> parts;
   std::string words_header;
 };
 
@@ -100,7 +97,7 @@ Target damaged_model(const Keys& sample) {
   const std::string block = write_blocks(keys, BlockBuilder(sound));
   const auto run = [=](std::string_view input) {
     PlainModel damaged = plain;
-    damaged.parts[static_cast<uint8_t>(input[0]) % 3] = input.substr(1);
+    damaged.parts[static_cast<uint8_t>(input[0]) % 2] = input.substr(1);
     succeeds([&] {
       const auto model =
           std::make_shared<const KeyModel>(input[0] == '3' ? input.substr(1) : damaged.stored());
@@ -108,7 +105,7 @@ Target damaged_model(const Keys& sample) {
       read_block(model, write_blocks(keys, BlockBuilder(model)), "");
     });
   };
-  return {{'0' + plain.parts[0], '1' + plain.parts[1], '2' + plain.parts[2], '3' + sound->stored()}, run};
+  return {{'0' + plain.parts[0], '1' + plain.parts[1], '3' + sound->stored()}, run};
 }
 
 Target damaged_block(const Keys& sample) {
