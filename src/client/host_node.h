@@ -17,6 +17,7 @@ struct HostNode {
   std::function<bool(Stamp)> is_current;  // see Catalog
   // The node's answer, unless that would need its disk.
   std::function<std::optional<std::string>(const pb::ReadBlocks&)> read_cached;
+  std::function<bool()> has_job;
   uint64_t view_bytes = 0;                     // that cached views may take
   std::atomic<int64_t>* free_bytes = nullptr;  // of the node's spill buffers, which lend them that
 };

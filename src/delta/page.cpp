@@ -54,8 +54,8 @@ Page::Page(std::string_view bytes) {
   end_key = fields.rest();
 }
 
-PageWriter::PageWriter(uint64_t model_id, std::string_view model, std::string_view separator)
-    : page_(sizeof(Header), '\0'), model_id_(model_id) {
+PageWriter::PageWriter(uint64_t model_id, std::string_view model, std::string_view separator, Codec codec)
+    : page_(sizeof(Header), '\0'), model_id_(model_id), block_(KeyModel::none(), BlockScale::kSmall, codec) {
   for (const std::string_view text : {model, separator}) {
     append_varint(page_, text.size());
     page_ += text;

@@ -25,7 +25,8 @@ struct Page {
 class PageWriter {
  public:
   // With no arguments, for a page that needs no model.
-  explicit PageWriter(uint64_t model_id = 0, std::string_view model = {}, std::string_view separator = {});
+  explicit PageWriter(uint64_t model_id = 0, std::string_view model = {}, std::string_view separator = {},
+                      Codec codec = Codec::kLight);
 
   size_t bytes() const { return page_.size(); }
   void reserve(size_t bytes) { page_.reserve(page_.size() + bytes); }
@@ -47,7 +48,7 @@ class PageWriter {
   uint64_t model_id_;
   uint64_t begin_ = 0;
   size_t layer_start_ = 0;
-  BlockBuilder block_{KeyModel::none()};
+  BlockBuilder block_;
   uint64_t block_ordinal_ = 0;
   uint64_t block_keys_ = 0;
 };

@@ -14,31 +14,36 @@ using namespace key_file_layout;
 
 namespace {
 
-// Drops the least recently used page first.
+// Marks a block's offset, which in a damaged index could be a page's too.
+constexpr uint64_t kOfBlock = uint64_t{1} << 63;
+
+// Index pages and hot blocks, by their offsets. Drops the least recently used first.
 class PageCache {
  public:
   using Name = std::pair<const BlockIndex*, uint64_t>;
-  using Page = std::shared_ptr<const IndexPage>;
+  using Page = std::shared_ptr<void>;
 
   static PageCache& shared() {
     static auto* const cache = new PageCache;  // threads may outlive the statics
     return *cache;
   }
 
-  Page find(Name name) {
+  Page find(Name name, bool is_exclusive) {
     const std::lock_guard lock(mutex_);
     const auto found = places_.find(name);
     if (found == places_.end()) return nullptr;
     pages_.splice(pages_.begin(), pages_, found->second);
-    return found->second->second;
+    return is_exclusive ? std::move(found->second->page) : found->second->page;
   }
 
-  void add(Name name, const Page& page) {
+  void add(Name name, const Page& page, size_t bytes) {
+    constexpr size_t kOverheadBytes = 256;
     const std::lock_guard lock(mutex_);
-    if (places_.contains(name)) return;
-    places_[name] = pages_.emplace(pages_.begin(), name, page);
-    bytes_ += page->memory_bytes() + kOverheadBytes;
-    while (bytes_ > most_index_cache_bytes) drop(places_.find(pages_.back().first));
+    const auto [place, is_new] = places_.try_emplace(name);
+    if (is_new)
+      bytes_ += (place->second = pages_.insert(pages_.begin(), {name, bytes + kOverheadBytes}))->bytes;
+    place->second->page = page;
+    while (bytes_ > most_index_cache_bytes) drop(places_.find(pages_.back().name));
   }
 
   void forget(const BlockIndex* index) {
@@ -48,12 +53,16 @@ class PageCache {
   }
 
  private:
-  using Pages = std::list<std::pair<Name, Page>>;
+  struct Cached {
+    Name name;
+    size_t bytes;
+    Page page;
+  };
+  using Pages = std::list<Cached>;
   using Places = std::map<Name, Pages::iterator>;
-  static constexpr size_t kOverheadBytes = 256;
 
   void drop(Places::iterator place) {
-    bytes_ -= place->second->second->memory_bytes() + kOverheadBytes;
+    bytes_ -= place->second->bytes;
     pages_.erase(place->second);
     places_.erase(place);
   }
@@ -99,9 +108,24 @@ std::shared_ptr<const IndexPage> BlockIndex::read_page(const IndexEntry& entry) 
 }
 
 std::shared_ptr<const IndexPage> BlockIndex::cached_page(const IndexEntry& entry) const {
-  auto page = PageCache::shared().find({this, entry.offset});
-  if (!page) PageCache::shared().add({this, entry.offset}, page = read_page(entry));
+  if (auto page = PageCache::shared().find({this, entry.offset & ~kOfBlock}, false))
+    return static_pointer_cast<IndexPage>(std::move(page));
+  auto page = read_page(entry);
+  PageCache::shared().add({this, entry.offset}, const_pointer_cast<IndexPage>(page), page->memory_bytes());
   return page;
+}
+
+std::shared_ptr<BlockIterator> BlockIndex::take_hot_block(const IndexEntry& block) const {
+  return static_pointer_cast<BlockIterator>(PageCache::shared().find({this, block.offset | kOfBlock}, true));
+}
+
+void BlockIndex::keep_hot_block(const IndexEntry& block, const std::shared_ptr<BlockIterator>& keys) const {
+  constexpr size_t kFixedBytes = 4 << 10;
+  constexpr size_t kRowBytes = 64;
+  const size_t bytes = kFixedBytes + (2 * block.bytes) + block.text_bytes + (kRowBytes * block.keys) +
+                       (4 * head_.longest_key_bytes);
+  if (bytes < most_index_cache_bytes / 16)
+    PageCache::shared().add({this, block.offset | kOfBlock}, keys, bytes);
 }
 
 uint64_t BlockIndex::check() const {

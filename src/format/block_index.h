@@ -10,7 +10,9 @@ namespace prefixsort {
 
 class RecordFile;
 
-// How much memory the index pages of all open files may take. A node sets it from its memory.
+class BlockIterator;
+
+// How much memory the index pages and hot blocks of all open files may take. A node sets it from its memory.
 inline std::atomic<size_t> most_index_cache_bytes = 1 << 20;
 
 // The index of an open key file of version 5. Its top level is in memory, and takes about a 10,000th of the
@@ -38,6 +40,9 @@ class BlockIndex {
   // Of an entry of the top level.
   std::shared_ptr<const IndexPage> read_page(const IndexEntry& entry) const;
   std::shared_ptr<const IndexPage> cached_page(const IndexEntry& entry) const;
+  // A *hot* block is one that a look-up has unpacked lately. Whoever takes it, if it is there, has it alone.
+  std::shared_ptr<BlockIterator> take_hot_block(const IndexEntry& block) const;
+  void keep_hot_block(const IndexEntry& block, const std::shared_ptr<BlockIterator>& keys) const;
   // Verifies all pages and blocks, and returns their size.
   uint64_t check() const;
 
@@ -63,6 +68,7 @@ class StoredBlockCursor {
   bool seek_ordinal(uint64_t ordinal);
   bool seek_position(uint64_t position);
 
+  const BlockIndex& index() const { return *index_; }
   const IndexEntry& entry() const { return block_; }
   // The block, verified. Its checksum is seeded with its first ordinal. Valid until the next call. After a
   // seek this reads the block alone, and then ever further ahead.

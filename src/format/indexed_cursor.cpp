@@ -1,9 +1,36 @@
 #include "format/indexed_cursor.h"
 
 #include <algorithm>
+#include <random>
 #include <ranges>
 
+#include "base/cached_reads.h"
+
 namespace prefixsort {
+namespace {
+
+void move_keys(BlockIterator& from, BlockIterator& to) {
+  std::destroy_at(&to);
+  std::construct_at(&to, std::move(from));
+}
+
+}  // namespace
+
+// Only some are kept at once, so that blocks which are read once push few others out.
+IndexedCursor::~IndexedCursor() try {
+  constexpr unsigned kMissesPerBlockKept = 8;
+  thread_local std::minstd_rand random;  // NOLINT(cert-msc*,bugprone-random-generator-seed)
+  if (!CachedReads::is_on() || loaded_offset_ != blocks_.entry().offset || std::uncaught_exceptions() > 0)
+    return;
+  if (hot_) {
+    move_keys(keys_, *hot_);
+  } else if (random() % kMissesPerBlockKept == 0) {
+    hot_ = std::make_shared<BlockIterator>(std::move(keys_));
+  }
+  if (hot_) blocks_.index().keep_hot_block(blocks_.entry(), hot_);
+} catch (const std::bad_alloc&) {
+  return;
+}
 
 void IndexedCursor::load() {
   const IndexEntry& block = blocks_.entry();
@@ -28,6 +55,10 @@ bool IndexedCursor::next_block() {
 
 bool IndexedCursor::seek_key(std::string_view key) {
   if (!blocks_.seek_key(key)) return false;
+  if (CachedReads::is_on() && loaded_offset_ == UINT64_MAX) {
+    hot_ = blocks_.index().take_hot_block(blocks_.entry());
+    if (hot_) move_keys(*hot_, keys_), loaded_offset_ = blocks_.entry().offset;
+  }
   load();
   if (!keys_.seek(key)) return next_block();
   ordinal_ += keys_.keys_before(keys_.number());

@@ -10,6 +10,7 @@ class IndexedCursor {
  public:
   IndexedCursor(const BlockIndex& index, std::shared_ptr<const KeyModel> model)
       : blocks_(index), keys_(std::move(model)) {}
+  ~IndexedCursor();
 
   [[gnu::always_inline]] bool next() {
     const uint64_t count = entry().count;
@@ -34,6 +35,7 @@ class IndexedCursor {
 
   StoredBlockCursor blocks_;
   BlockIterator keys_;
+  std::shared_ptr<BlockIterator> hot_;  // where `keys_` came from, and will return to
   uint64_t loaded_offset_ = UINT64_MAX;
   uint64_t ordinal_ = 0;
 };

@@ -8,9 +8,11 @@
 
 #include "base/clock.h"
 #include "base/disk_call.h"
+#include "base/usage.h"
 #include "client/view_cache.h"
 #include "http/http_error.h"
 #include "net/direct_lines.h"
+#include "net/short_queues.h"
 
 namespace prefixsort {
 namespace {
@@ -36,6 +38,26 @@ bool is_token(const std::string& shown, const std::vector<std::string>& tokens) 
   });
 }
 
+std::function<double()> gauge_idle_cores() {
+  return [last = CoreTicks()]() mutable {
+    const CoreTicks before = std::exchange(last, core_ticks());
+    return static_cast<double>(last.idle - before.idle) / static_cast<double>(last.all - before.all + 1);
+  };
+}
+
+thread_local bool was_limited = true;  // this connection's last look-up
+
+// Since the look-up before, so it includes reading a request and answering it.
+int64_t last_request_cpu_us() {
+  constexpr int64_t kGuessUs = 500;
+  thread_local int64_t cpu_us = 0;
+  timespec now{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  const int64_t before_us = std::exchange(cpu_us, (now.tv_sec * 1'000'000) + (now.tv_nsec / 1000));
+  return std::exchange(was_limited, true) ? std::min(cpu_us - before_us, LookupShare::kLongestWaitUs / 10)
+                                          : kGuessUs;
+}
+
 }  // namespace
 
 Gateway::Gateway(const ClusterFile& cluster, HostNode host)
@@ -47,7 +69,8 @@ Gateway::Gateway(const ClusterFile& cluster, HostNode host)
       lookup_turns_(turns_of(cluster)),
       long_stays_(max_connections_ * 7 / 8),
       transfers_(max_connections_ * 3 / 4),
-      most_upload_threads_(std::min<size_t>(2 * (cluster.threads + 1), turns_of(cluster) / 2)) {
+      most_upload_threads_(std::min<size_t>(2 * (cluster.threads + 1), turns_of(cluster) / 2)),
+      lookup_share_(cluster.threads, {host_.has_job, gauge_idle_cores()}) {
   read_budget_->batch_bytes = kBatchBytes;
   // Each turn may hold a model of its own, for which the smallest nodes have no room.
   read_budget_->models = cluster.memory_bytes >= kLeastBytesForModels ? 1 : 0;
@@ -100,7 +123,18 @@ Gateway::Slot Gateway::take_turn() {
       std::array{take_transfer_place(), turns_.take(kWaitForTurn, "transfers")});
 }
 
-Gateway::Slot Gateway::take_lookup_turn() { return lookup_turns_.take(kWaitForTurn, "look-ups"); }
+// A refusal waits too, or clients that retry at once would take the cores just the same.
+Gateway::Slot Gateway::take_lookup_turn() {
+  ShortQueues::note_lookup();
+  if (lookup_share_.is_limited(steady_us())) {
+    const std::optional<int64_t> wait_us = lookup_share_.admit(last_request_cpu_us(), steady_us());
+    std::this_thread::sleep_for(std::chrono::microseconds(wait_us.value_or(LookupShare::kLongestWaitUs)));
+    if (!wait_us) throw HttpError(503, "this node is busy with a job and other look-ups; try again");
+  } else {
+    was_limited = false;
+  }
+  return lookup_turns_.take(kWaitForTurn, "look-ups");
+}
 
 Gateway::Slot Gateway::take_listing_turn() { return listing_turns_.take(kWaitForTurn, "lists"); }
 
@@ -131,7 +165,15 @@ Gateway::Threads Gateway::take_upload_threads() {
 
 Gateway::Slot Gateway::Quota::take(std::chrono::seconds patience, std::string_view rivals) {
   std::unique_lock lock(mutex_);
-  if (!freed_.wait_for(lock, patience, [this] { return free_ > 0; })) {
+  // A long queue that lasts is no burst, so it takes no more.
+  constexpr size_t kLongQueue = 64;
+  constexpr int64_t kBurstMs = 250;
+  if (free_ == 0 && (came_ms_.size() < kLongQueue || steady_ms() - came_ms_.front() < kBurstMs)) {
+    const auto place = came_ms_.insert(came_ms_.end(), steady_ms());
+    freed_.wait_for(lock, patience, [this] { return free_ > 0; });
+    came_ms_.erase(place);
+  }
+  if (free_ == 0) {
     throw HttpError(503,
                     fmt::format("this node is busy with other {}; try again, or ask another node", rivals));
   }

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <condition_variable>
+#include <list>
 
 #include "catalog/config/agreed_config.h"
 #include "client/cluster_client.h"
+#include "http/lookup_share.h"
 #include "http/lookup_statistics.h"
 #include "http/request_head.h"
 
@@ -36,7 +38,7 @@ class Gateway {
   using Slot = std::shared_ptr<void>;
   // The memory to move any amount of keys, at the client's pace. Waits a while for it.
   Slot take_turn();
-  // The memory to read a few keys. It is never held while waiting for a client.
+  // The memory and the CPU to read a few keys. It is never held while waiting for a client.
   Slot take_lookup_turn();
   // The memory to list jobs, tables or the like, which is a share of the leader's.
   Slot take_listing_turn();
@@ -66,6 +68,7 @@ class Gateway {
     std::mutex mutex_;
     std::condition_variable freed_;
     size_t free_;
+    std::list<int64_t> came_ms_;  // of those that wait
   };
 
   const HostNode host_;
@@ -83,6 +86,7 @@ class Gateway {
   size_t most_upload_threads_;
   std::mutex large_upload_;
   LookupStatistics lookups_;
+  LookupShare lookup_share_;
   std::mutex mutex_;
   std::shared_ptr<ClusterClient> client_;
   std::shared_ptr<const ClusterFile> clients_cluster_;

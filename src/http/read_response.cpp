@@ -95,7 +95,7 @@ class PieceWriter : public ReadResponse {
   HttpConnection& connection_;
   bool is_long_ = false;
   const std::thread::id thread_ = std::this_thread::get_id();
-  int64_t next_look_ms_ = 0;
+  int64_t next_look_ms_ = steady_ms() + kLookEveryMs;
   int64_t sent_ms_ = steady_ms();
   ResponseHead head_;
   std::string rest_;
@@ -162,7 +162,10 @@ class LookupResponse final : public PieceWriter {
  private:
   void watch(ReadStep step) override {
     if (step != ReadStep::kGoOn) throw MustWait(step);
-    if (look_up_from_work() && thread_cpu_ms() - cpu_ms_ > kMostLookupCpuMs) throw TooLarge();
+    if (!look_up_from_work()) return;
+    // Most end before the first look, and never read this clock, which is a system call.
+    if (!cpu_ms_) cpu_ms_ = thread_cpu_ms();
+    if (thread_cpu_ms() - *cpu_ms_ > kMostLookupCpuMs - kLookEveryMs) throw TooLarge();
   }
 
   void take(std::string_view piece) override {
@@ -172,7 +175,7 @@ class LookupResponse final : public PieceWriter {
   }
 
   Gateway& gateway_;
-  const uint64_t cpu_ms_ = thread_cpu_ms();
+  std::optional<uint64_t> cpu_ms_;
   AnswerSpool spool_{gateway_.scratch()};
   uint64_t read_bytes_ = 0;
 };

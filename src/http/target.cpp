@@ -15,9 +15,9 @@ constexpr int kMostParameters = 4096;
 
 // A plus is a space, as forms and most client libraries write it.
 std::string unescape(std::string_view text) {
-  std::string plain;
-  plain.reserve(text.size());
-  for (size_t at = 0; at < text.size(); ++at) {
+  std::string plain(text.begin(),
+                    std::ranges::find_if(text, [](char one) { return one == '%' || one == '+'; }));
+  for (size_t at = plain.size(); at < text.size(); ++at) {
     auto byte = static_cast<uint8_t>(text[at] == '+' ? ' ' : text[at]);
     if (byte == '%') {
       const std::string_view digits = text.substr(at + 1, 2);

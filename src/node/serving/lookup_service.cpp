@@ -1,19 +1,24 @@
 #include "node/serving/lookup_service.h"
 
+#include "net/short_queues.h"
 #include "protocol/rpc.h"
 #include "protocol/segment_names.h"
 
 namespace prefixsort {
 
 HostNode LookupService::host() {
-  return {node_.self.node, std::bind_front(&Catalog::is_current, &catalog_),
-          std::bind_front(&OpenSegments::read_cached, &segments_), node_.limits.view_bytes,
+  return {node_.self.node,
+          std::bind_front(&Catalog::is_current, &catalog_),
+          std::bind_front(&OpenSegments::read_cached, &segments_),
+          [this] { return node_.tasks.count() > 0; },
+          node_.limits.view_bytes,
           &node_.buffers.free_bytes};
 }
 
 bool LookupService::route(const std::shared_ptr<Incoming>& call,
                           const std::shared_ptr<const pb::Request>& request) {
   if (request->has_read_blocks()) {
+    if (request->read_blocks().has_key()) ShortQueues::note_lookup();
     if (std::optional<std::string> page = segments_.read_cached(request->read_blocks())) {
       call->answer(*std::move(page));
       return true;
