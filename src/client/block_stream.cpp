@@ -46,7 +46,7 @@ void BlockStream::request() {
     read.set_key(place_.from);
     if (bounds().to && bounds().to->size() <= kMostHintBytes) read.set_to(*bounds().to);
   }
-  offered_ = table_.models().offer(read);
+  if (options_.sharers <= table_.client().read_budget().models) offered_ = table_.models().offer(read);
   call_.emplace(table_, slice().range, std::move(request), options_.only_holder);
 }
 
@@ -61,7 +61,7 @@ bool BlockStream::next(Batch& batch) {
   call_.reset();
   last_wait_ms_ = steady_ms() - started_ms_;
   if (!spread_ && last_wait_ms_ < kGrowBelowWaitMs)
-    batch_bytes_ = std::min(2 * batch_bytes_, table_.client().read_budget().batch_bytes);
+    batch_bytes_ = std::min(2 * batch_bytes_, most_batch_bytes());
 
   batch = std::exchange(batch_, {});
   if (place_.ordinal) slice().begin = std::clamp(*place_.ordinal, slice().begin, slice().end);
@@ -72,7 +72,7 @@ bool BlockStream::next(Batch& batch) {
   }
   ended_ = slice_ == options_.slices.size() || batch.reaches_bound;
   // A batch that a long key has swollen takes the room of the next one too.
-  const bool has_room = batch.page.size() < size_t{2} * table_.client().read_budget().batch_bytes;
+  const bool has_room = batch.page.size() < size_t{2} * most_batch_bytes();
   if (!ended_ && !spread_ && has_room) request();
   return true;
 }

@@ -10,6 +10,7 @@ struct ReadOptions {
   KeyBounds bounds;
   NodeId only_holder = kNoNode;  // see CopyCall
   bool as_stored = false;        // with the keys that are taken down, which the caller must show to nobody
+  uint32_t sharers = 1;          // streams that have the memory of one read between them
 };
 
 // A page that has passed its checksum. It may start before the wanted keys, and end after them.
@@ -42,6 +43,7 @@ class BlockStream {
   };
 
   OrdinalSpan& slice() { return options_.slices[slice_]; }
+  uint32_t most_batch_bytes() const { return table_.client().read_budget().batch_bytes / options_.sharers; }
   void request();
   bool poll_segments(int64_t wait_ms);
   void accept(std::string reply);

@@ -33,7 +33,7 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
                      std::optional<uint64_t> part, ReadWatcher watcher, Purpose purpose)
     : client_(client), watcher_(std::move(watcher)) {
   VersionName::parse(name);
-  const AskOptions options{.takes_stand_in = purpose == Purpose::kRead && bounds};
+  const AskOptions options{.takes_stand_in = purpose != Purpose::kInspect && bounds};
   // A download is worth a call, and would push other tables' groups out.
   if (options.takes_stand_in && client.views() != nullptr && (!bounds->from.empty() || bounds->to) && !part) {
     view_ = client.views()->open(name, *bounds).value_or(SharedView());
@@ -47,6 +47,8 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
       if (error.fault() != Fault::kConflict) throw;
     }
   }
+  if (!tables().empty() && purpose != Purpose::kReadTableOrView)
+    fail(Fault::kUsage, "{} is a view; name one of its tables, such as {}", name, tables()[0]);
 }
 
 OpenTable::OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watcher)

@@ -59,6 +59,7 @@ class TableCursor {
   bool next() { return batch_.next() || next_batch(); }
   const Entry& entry() const { return batch_.entry(); }
   const Totals& hidden() const { return batch_.hidden(); }
+  const Totals& stored() const { return check_.totals(); }  // once it has ended; with the hidden keys
 
  private:
   bool next_batch();

@@ -6,12 +6,12 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "http/ascii.h"
+#include "http/cdx_time.h"
 #include "http/surt.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr std::string_view kLatest = "29991231235959";
 constexpr size_t kMostUrlBytes = 16 << 10;   // but a POST's body may fill the request
 constexpr size_t kMostItems = 32;            // filters, collapses or fields
 constexpr size_t kMostTimestampDigits = 17;  // with milliseconds
@@ -31,25 +31,6 @@ std::string timestamp_option(const Target& target, const std::string& name) {
   if (!text.empty() && (!is_digits(text) || text.size() > kMostTimestampDigits))
     fail(Fault::kUsage, "{} must be the first digits of YYYYMMDDhhmmssSSS, not '{}'", name, text);
   return text;
-}
-
-// As in pywb, a short timestamp stands for its last moment, and a number out of range for the nearest.
-int64_t unix_ms_of(std::string_view timestamp) {
-  using namespace std::chrono;
-  const size_t digits =
-      std::min({timestamp.find_first_not_of("0123456789"), timestamp.size(), kLatest.size()});
-  const std::string whole = std::string(timestamp.substr(0, digits)).append(kLatest.substr(digits));
-  const auto number = [&](size_t at, unsigned least, unsigned most) {
-    return std::clamp(static_cast<unsigned>(std::stoi(whole.substr(at, 2))), least, most);
-  };
-  const year_month in_month = year(std::stoi(whole.substr(0, 4))) / month(number(4, 1, 12));
-  const sys_days date = in_month / day(number(6, 1, static_cast<unsigned>((in_month / last).day())));
-  const sys_seconds time =
-      date + hours(number(8, 0, 23)) + minutes(number(10, 0, 59)) + seconds(number(12, 0, 59));
-  const std::string_view fraction = timestamp.substr(digits, 3);
-  const bool has_fraction = digits == kLatest.size() && is_digits(fraction);
-  return (1000 * time.time_since_epoch().count()) +
-         (has_fraction ? std::stoi(std::string(fraction).append(3 - fraction.size(), '0')) : 0);
 }
 
 // pywb's key for a form leaves out line ends, tabs and trailing spaces, but its request has them escaped,
@@ -91,7 +72,7 @@ CdxQuery::CdxQuery(const Target& target, bool takes_other_key)
       resolves_revisits_(target.flag("resolveRevisits")),
       gzip_(target.flag("gzip")) {
   // A capture that has no milliseconds is at their start.
-  while (from_.size() > kLatest.size() && from_.ends_with('0')) from_.pop_back();
+  while (from_.size() > kSecondsDigits && from_.ends_with('0')) from_.pop_back();
   take_scope(target, takes_other_key);
   take_order(target);
   take_window(target);
@@ -135,7 +116,7 @@ void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
     if (takes_other_key && is_dns) filters_.emplace_back("~url:[Dd][Nn][Ss]:", false);
     bounds_.from = key + " " + from_;
     if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
-    bounds_.keep_prefix(key + " ");
+    bounds_.keep_prefix(url_prefix_.emplace(key + " "));
   } else if (type == "prefix") {
     // A key has lost its last slash or question mark, but the prefix means it.
     if ((url.ends_with('/') || url.ends_with('?')) && key.back() != url.back()) key += url.back();

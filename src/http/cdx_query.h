@@ -19,6 +19,8 @@ class CdxQuery {
 
   // The lines that may match.
   const KeyBounds& bounds() const { return bounds_; }
+  // What is before their timestamps, if they are of one URL.
+  const std::optional<std::string>& url_prefix() const { return url_prefix_; }
   bool matches(const CdxLine& line) const;
   const CdxCollapser& collapser() const { return collapser_; }
   bool resolves_revisits() const { return resolves_revisits_; }
@@ -39,6 +41,7 @@ class CdxQuery {
   using Rank = std::pair<int64_t, int64_t>;
   bool is_reversed() const { return reverse_; }
   bool is_sorted() const { return reverse_ || closest_ms_; }
+  const std::optional<int64_t>& closest_ms() const { return closest_ms_; }
   Rank rank(const CdxLine& line, int64_t position) const;
 
   bool wants_json() const { return output_ == Output::kJson; }
@@ -56,6 +59,7 @@ class CdxQuery {
   void take_output(const Target& target);
 
   KeyBounds bounds_;
+  std::optional<std::string> url_prefix_;
   std::string from_;
   std::string to_;
   std::optional<std::string> usual_prefix_;

@@ -29,7 +29,10 @@ uint64_t CdxCollapser::kept(const CdxLine& line, uint64_t copies) {
 }
 
 bool CdxCollapser::keeps(const CdxLine& line) {
-  for (Field& field : fields_) {
+  // A line that passes all settled tests would have come to the next from any beginning, and so settles it.
+  const size_t first_open = settled_;
+  for (size_t at = 0; Field& field : fields_) {
+    if (at++ == first_open) ++settled_;
     if (line.is_understood()) line.check_can_have(field.name);
     const std::optional<std::string> value = line.field(field.name);
     const auto hash =
@@ -41,6 +44,7 @@ bool CdxCollapser::keeps(const CdxLine& line) {
   const std::string text = line.field("status").value_or("");
   unsigned status = UINT_MAX;  // if it is no number, as in a revisit
   std::from_chars(text.data(), text.data() + text.size(), status);
+  if (first_open == fields_.size() || (first_open == fields_.size() + 1 && time != last_time_)) ++settled_;
   if (std::exchange(last_time_, time) == time && status >= best_status_) return false;
   best_status_ = status;
   return true;

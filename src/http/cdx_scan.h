@@ -23,6 +23,8 @@ class CdxCollapser {
 
   // How many of the line's copies stay.
   uint64_t kept(const CdxLine& line, uint64_t copies);
+  // Whether it would now be in the same state if it had begun at any earlier line.
+  bool is_settled() const { return settled_ == fields_.size() + (time_digits_ == 0 ? 0 : 2); }
 
  private:
   bool keeps(const CdxLine& line);
@@ -36,6 +38,7 @@ class CdxCollapser {
   size_t time_digits_ = 0;
   std::string last_time_;
   unsigned best_status_ = 0;
+  size_t settled_ = 0;  // how many are, of each field's `last` and those two, in that order
 };
 
 // `resolveRevisits`: a revisit takes its type and status from an earlier capture with the same digest, and

@@ -25,6 +25,27 @@ pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes
   return page;
 }
 
+// A step of client/table_seeker.h. Of several runs, the one that gets least far counts.
+pb::KeyPage step_in_file(NodeContext& node, const pb::ReadKeys& request) {
+  pb::KeyPage page;
+  const auto step = [&, keys_away = request.keys_away()](auto& keys, uint64_t start) {
+    if (!keys.seek_ordinal(start + keys_away)) return;  // which wraps before the first key
+    const std::string key(keys.entry().key.substr(0, request.max_key_bytes()));
+    if (!page.has_next() || (keys_away < 0) == (key > page.next())) page.set_next(key);
+  };
+  if (request.name().kind() == pb::KIND_SOURCE) {
+    for (const auto& run : node.store.open_runs(request.name())) {
+      KeyFileCursor keys(*run, request.bounds().from());
+      step(keys, keys.next() ? keys.ordinal() : run->keys());
+    }
+  } else {
+    const Segment segment = node.store.open_segment(request.name());
+    SegmentCursor keys(segment, {request.bounds().from()});
+    step(keys, keys.ordinal());
+  }
+  return page;
+}
+
 }  // namespace
 
 pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
@@ -46,6 +67,7 @@ pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
   return node.store.check_on_failure(name, [&] {
     node.store.prove(name);
+    if (request.keys_away() != 0) return step_in_file(node, request);
     if (name.kind() == pb::KIND_SOURCE)
       return fill_page(SliceCursor(node.store.open_runs(name), bounds), request, max_bytes);
     return fill_page(SegmentCursor(node.store.open_segment(name), bounds), request, max_bytes);
