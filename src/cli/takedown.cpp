@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "client/takedowns.h"
+#include "http/surt.h"
 
 namespace prefixsort {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 struct TakedownOptions {
   std::string table;
   std::vector<std::string> prefixes;
+  std::vector<std::string> urls;
   std::vector<Path> lists;
   std::string reason;
   uint64_t id = 0;
@@ -20,7 +22,9 @@ struct TakedownOptions {
 
 void add(ClusterClient& client, const TakedownOptions& options) {
   NewTakedown takedown(client, options.table);
-  for (const std::string& prefix : options.prefixes) takedown.add_prefix(prefix);
+  std::set<std::string> prefixes(options.prefixes.begin(), options.prefixes.end());
+  for (const std::string& url : options.urls) prefixes.merge(prefixes_of_urls(url));
+  for (const std::string& prefix : prefixes) takedown.add_prefix(prefix);
   if (!options.lists.empty()) {
     const InputPieces lists = open_files(options.lists);
     while (std::optional<InputPiece> list = lists()) takedown.add_list(std::move(*list));
@@ -30,6 +34,10 @@ void add(ClusterClient& client, const TakedownOptions& options) {
     if (const auto [keys, absent] = takedown.sample(); absent > 0)
       tell("{} of {} that were looked up matched nothing in {}", absent, format_count(keys, "listed key"),
            options.table);
+    if (prefixes.empty()) return;
+    const uint64_t keys = takedown.count_under_prefixes();
+    tell("its prefixes hide {} of {}{}", format_count(keys, "key"), options.table,
+         keys > 0 ? "" : "; to hide a host, give --url 'example.org/*'");
   } catch (const Error& error) {
     tell("the takedown is in force, but its keys could not be looked up: {}", error.what());
   }
@@ -75,6 +83,9 @@ void define_takedown(CLI::App& program) {
   adding.add_option("--prefix", options->prefixes, "The keys that start with this")
       ->allow_extra_args(false)
       ->type_name("P");
+  adding.add_option("--url", options->urls, "The CDX lines of this URL, of example.org/a/* or of *.example.org")
+      ->allow_extra_args(false)
+      ->type_name("PATTERN");
   adding.add_option("--keys", options->lists, "The keys in this file, one a line")
       ->allow_extra_args(false)
       ->type_name("FILE");

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "client/removal_lists.h"
-#include "client/table_cursor.h"
+#include "client/table_set.h"
 #include "protocol/ids.h"
 #include "protocol/names.h"
 
@@ -84,8 +85,29 @@ void NewTakedown::add_list(InputPiece list) {
 
 bool NewTakedown::is_stored(const std::string& key) {
   const KeyBounds bounds{key, key + '\0'};
-  OpenTable table(client_, table_, bounds);
-  return TableCursor(table, {.slices = table.everything(), .bounds = bounds, .as_stored = true}).next();
+  const TableSet tables(client_, table_, {bounds});
+  return std::ranges::any_of(tables.members(), [&](TableSet::Member* one) {
+    return TableCursor(one->table, {.slices = one->table.everything(), .bounds = bounds, .as_stored = true}).next();
+  });
+}
+
+uint64_t NewTakedown::count_under_prefixes() {
+  constexpr int64_t kPatienceMs = 3'000;
+  const auto check = [end_ms = steady_ms() + kPatienceMs](ReadStep step) {
+    if (step != ReadStep::kGoOn) fail(Fault::kUnreachable, "some of them are being repaired");
+    if (steady_ms() > end_ms) fail(Fault::kUnreachable, "that takes too long");
+  };
+  uint64_t keys = 0;
+  for (const std::string* outer = nullptr; const std::string& prefix : prefixes_) {
+    if (outer != nullptr && prefix.starts_with(*outer)) continue;
+    outer = &prefix;
+    KeyBounds bounds;
+    bounds.keep_prefix(prefix);
+    const TableSet tables(client_, table_, {.bounds = bounds, .watcher = check});
+    for (TableSet::Member* one : tables.members())
+      keys += one->seeker.trim(one->table.everything(), bounds).keys;
+  }
+  return keys;
 }
 
 NewTakedown::Sample NewTakedown::sample() {
@@ -111,7 +133,7 @@ void NewTakedown::check_line_ends(const std::string& list, const std::vector<std
 
 pb::Takedown NewTakedown::commit(const std::string& reason) {
   constexpr size_t kMostReasonBytes = 1000;
-  if (keys_.empty() && prefixes_.empty()) fail(Fault::kUsage, "a takedown needs a prefix or a key");
+  if (keys_.empty() && prefixes_.empty()) fail(Fault::kUsage, "a takedown needs a prefix or a key, or a URL");
   if (reason.size() > kMostReasonBytes)
     fail(Fault::kUsage, "the reason is longer than {} bytes; shorten it", kMostReasonBytes);
   pb::TakedownRequest request;

@@ -25,6 +25,8 @@ class NewTakedown {
     uint64_t absent = 0;
   };
   Sample sample();
+  // How many keys of the current version start with one of the prefixes. Throws if it cannot tell soon.
+  uint64_t count_under_prefixes();
 
  private:
   void insert(std::string_view key, std::set<std::string>& into);

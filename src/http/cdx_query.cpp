@@ -118,9 +118,7 @@ void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
     if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
     bounds_.keep_prefix(url_prefix_.emplace(key + " "));
   } else if (type == "prefix") {
-    // A key has lost its last slash or question mark, but the prefix means it.
-    if ((url.ends_with('/') || url.ends_with('?')) && key.back() != url.back()) key += url.back();
-    bounds_.keep_prefix(key);
+    bounds_.keep_prefix(to_surt_prefix(url, takes_other_key));
   } else if (type == "host") {
     bounds_.keep_prefix(host + ")/");
   } else if (type == "domain") {

@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/error.h"
 #include "http/ascii.h"
 #include "http/punycode.h"
 
@@ -178,6 +179,32 @@ std::string to_surt(std::string_view url, bool folds_all) {
   }
   const std::string query = canonical_query(rest.substr(rest.empty() ? 0 : 1));
   return query.empty() ? key : key + "?" + query;
+}
+
+std::string to_surt_prefix(std::string_view url, bool folds_all) {
+  std::string key = to_surt(url, folds_all);
+  // A key has lost its last slash or question mark, but the prefix means it.
+  if ((url.ends_with('/') || url.ends_with('?')) && key.back() != url.back()) key += url.back();
+  return key;
+}
+
+std::set<std::string> prefixes_of_urls(std::string_view pattern) {
+  std::string_view url = trimmed(pattern);
+  const bool is_domain = take_prefix(url, "*.");
+  const bool is_prefix = url.ends_with('*');
+  if (is_prefix) url.remove_suffix(1);
+  std::set<std::string> prefixes;
+  for (const bool folds_all : {false, true}) {
+    const std::string key = is_prefix ? to_surt_prefix(url, folds_all) : to_surt(url, folds_all);
+    const std::string host = key.substr(0, key.find(")/"));
+    const bool is_host = (is_domain || is_prefix) && key == host + ")/";
+    if (host.ends_with(':') || host.find('*') != std::string::npos || (is_domain && !is_host))
+      fail(Fault::kUsage, "'{}' is no pattern of URLs; write example.org/a, example.org/a/* or *.example.org", pattern);
+    prefixes.insert(is_domain || is_prefix ? key : key + " ");
+    if (is_host && host.find(':') == std::string::npos) prefixes.insert(host + ":");
+    if (is_domain) prefixes.insert(host + ",");
+  }
+  return prefixes;
 }
 
 }  // namespace prefixsort

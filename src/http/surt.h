@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -9,6 +10,11 @@ namespace prefixsort {
 // "HTTP://www.Example.org:80/A/../B/?z=1&a=2#top" gives "org,example)/b?a=2&z=1".
 // See `normalize_host` for `folds_all`.
 std::string to_surt(std::string_view url, bool folds_all = false);
+// The start of the keys of all URLs that start with this one.
+std::string to_surt_prefix(std::string_view url, bool folds_all = false);
+// The starts of the CDX lines of one URL, or of all that "example.org/a/*" or "*.example.org" stands for. A whole
+// host includes its other ports. Throws kUsage.
+std::set<std::string> prefixes_of_urls(std::string_view pattern);
 // The key that Java indexers give to "dns:" and this host.
 std::string java_dns_key(std::string_view host);
 

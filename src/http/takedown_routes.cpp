@@ -1,5 +1,6 @@
 #include "client/takedowns.h"
 #include "http/read_response.h"
+#include "http/surt.h"
 
 namespace prefixsort {
 namespace {
@@ -10,27 +11,35 @@ void list(const ApiCall& call) {
   serve_listing(call, [&] { return takedowns_json(list_takedowns(call.client, call.names[0])); });
 }
 
-pb::Takedown take_down(const ApiCall& call, const std::string& fields) {
+Json take_down(const ApiCall& call, const std::string& fields) {
   const Gateway::Slot turn = call.gateway.take_lookup_turn();
   const Json body = parse_fields(fields);
   NewTakedown takedown(call.client, call.names[0]);
   std::string reason;
   for (const auto& [name, value] : body.items()) {
-    if (name != "prefixes" && name != "keys" && name != "reason")
-      fail(Fault::kUsage, "'{}' is not a field of a takedown; give prefixes, keys or reason", name);
+    if (name != "urls" && name != "prefixes" && name != "keys" && name != "reason")
+      fail(Fault::kUsage, "'{}' is not a field of a takedown; give urls, prefixes, keys or reason", name);
     for (const Json& item : value.is_array() && name != "reason" ? value : Json::array({value})) {
       if (!item.is_string()) fail(Fault::kUsage, "'{}' takes only strings", name);
       const std::string text = item;
+      if (name == "urls")
+        for (const std::string& prefix : prefixes_of_urls(text)) takedown.add_prefix(prefix);
       if (name == "prefixes") takedown.add_prefix(text);
       if (name == "keys") takedown.add_key(text);
       if (name == "reason") reason = text;
     }
   }
-  return takedown.commit(reason);
+  Json answer = takedown_json(takedown.commit(reason));
+  try {
+    if (body.contains("urls")) answer["hidden_keys"] = takedown.count_under_prefixes();
+  } catch (const Error&) {
+    answer["hidden_keys"] = nullptr;
+  }
+  return answer;
 }
 
 void add(const ApiCall& call) {
-  call.answer(takedown_json(take_down(call, call.read_text(kMaxJsonBytes))), 201);
+  call.answer(take_down(call, call.read_text(kMaxJsonBytes)), 201);
 }
 
 void lift(const ApiCall& call) {
