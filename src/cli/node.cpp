@@ -19,6 +19,7 @@
 #include "cluster/call_nodes.h"
 #include "cluster/etcd_member.h"
 #include "cluster/etcd_program.h"
+#include "cluster/granting.h"
 #include "cluster/node_start.h"
 #include "cluster/replace.h"
 #include "http/http_server.h"
@@ -143,7 +144,7 @@ const Command command([](CLI::App& program) {
     DiskCall::set_own_folder(cluster.nodes[id].dir);
     std::thread(watch_for_hangs).detach();
     Node server(agreed, cluster, id);
-    const HttpServer http(cluster, server.host());
+    const HttpServer http(cluster, server.host(), token_routes());
     std::optional<EtcdMember> etcd;
     if (!cluster.local) etcd.emplace(cluster, cluster.nodes[id].machine, id);
     std::thread([&] { stop_when_told(server, etcd); }).detach();

@@ -27,6 +27,7 @@
 #include "cluster/replace.h"
 #include "cluster/secrets.h"
 #include "protocol/ids.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -114,11 +115,27 @@ Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
   return pulled;
 }
 
-// The cluster file of the folder's bundle, whatever has been edited since.
-ClusterFile unedited(const ConfigFolder& folder) {
-  ClusterFile cluster = ClusterFile::parse(folder.cluster().path, folder.bundle().cluster_file());
-  cluster.secrets = folder.cluster().secrets;
+// The bundle's cluster file, with the secrets where `own` has them.
+ClusterFile file_of(const pb::ConfigBundle& bundle, const ClusterFile& own) {
+  ClusterFile cluster = ClusterFile::parse(own.path, bundle.cluster_file());
+  cluster.secrets = own.secrets;
+  cluster.agreed = own.agreed;
   return cluster;
+}
+
+// The cluster file of the folder's bundle, whatever has been edited since.
+ClusterFile unedited(const ConfigFolder& folder) { return file_of(folder.bundle(), folder.cluster()); }
+
+// Step 1 without a folder.
+Pulled ask_most_keepers(const ClusterFile& cluster) {
+  Pulled pulled = ask_for_bundles(cluster, cluster);
+  if (const pb::ConfigBundle* newest = pulled.newest()) {
+    const ClusterFile latest = file_of(*newest, cluster);
+    if (latest.keepers != cluster.keepers && latest.revision > cluster.revision) return ask_most_keepers(latest);
+    if (pulled.has_most_of(latest.keepers)) return pulled;
+  }
+  fail(Fault::kUnreachable, "too few keepers answer: {}",
+       pulled.errors.empty() ? "start them, or see `prefixsort cluster status`" : pulled.errors[0]);
 }
 
 // Makes the cluster's bundle this folder's, unless the folder's is ahead of it.
@@ -208,15 +225,26 @@ bool agree(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBun
   return all_grant([](NodeId, uint64_t) { return true; });
 }
 
-// Agrees anew on what a command was cut short in.
-void finish(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBundle& accepted) {
-  ClusterFile file = ClusterFile::parse(cluster.path, accepted.cluster_file());
-  file.revision = pulled.highest_revision() + 1;
-  pb::ConfigBundle again = next_bundle(accepted, accepted.cluster_file(), file,
-                                       {accepted.secrets().begin(), accepted.secrets().end()});
-  again.set_confirmed(file.revision);
-  if (!agree(cluster, pulled, accepted, again))
-    std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs)));
+pb::ConfigBundle with_secrets(const ClusterFile& own, const pb::ConfigBundle& base, uint64_t revision,
+                              const std::function<void(Secrets&)>& change) {
+  ClusterFile file = file_of(base, own);
+  file.revision = revision;
+  Secrets secrets(base.secrets().begin(), base.secrets().end());
+  change(secrets);
+  pb::ConfigBundle next = next_bundle(base, base.cluster_file(), file, secrets);
+  next.set_confirmed(revision);
+  return next;
+}
+
+void pause_for_rivals() { std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs))); }
+
+// One try, by the answers of most keepers. It also finishes what a command was cut short in.
+std::optional<pb::ConfigBundle> agree_on_secrets(const Pulled& pulled, const std::function<void(Secrets&)>& change) {
+  const pb::ConfigBundle& base = pulled.unfinished() != nullptr ? *pulled.unfinished() : *pulled.newest();
+  pb::ConfigBundle next = with_secrets(pulled.route, base, pulled.highest_revision() + 1, change);
+  if (agree(file_of(*pulled.newest(), pulled.route), pulled, base, next)) return next;
+  pause_for_rivals();
+  return std::nullopt;
 }
 
 [[noreturn]] void fail_of_rivalry() {
@@ -243,7 +271,7 @@ Pulled pull(const Path& path) {
       if (unedited(folder).keepers != own.last.keepers) continue;
     }
     if (pulled.unfinished() == nullptr || !pulled.has_most_of(own.last.keepers)) return pulled;
-    finish(own.last, pulled, *pulled.unfinished());
+    agree_on_secrets(pulled, [](Secrets&) {});
   }
   fail_of_rivalry();
 }
@@ -279,7 +307,7 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
   std::vector<std::string> offered;
   const int64_t deadline_ms = steady_ms() + kRivalryMs;
   for (; steady_ms() < deadline_ms;
-       std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs)))) {
+ pause_for_rivals()) {
     const Pulled pulled = pull(path);
     const Proposal proposal{ConfigFolder(path)};
     check_lowered_memory(proposal.last, proposal.cluster);
@@ -304,6 +332,42 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
     if (agree(cluster, pulled, proposal.base, next)) return next;
   }
   fail_of_rivalry();
+}
+
+Edited push_bundle(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
+  Edited edited{.cluster = cluster, .bundle = bundle, .absent = {}, .refusals = {}};
+  pb::Request request;
+  *request.mutable_exchange_config() = with_proofs({}, tokens_of(cluster)());
+  *request.mutable_exchange_config()->mutable_bundle() = bundle;
+  ClusterClient client(edited.cluster);
+  const int64_t deadline_ms = steady_ms() + kPushMs;
+  std::vector<NodeId> left(all_nodes(edited.cluster).begin(), all_nodes(edited.cluster).end());
+  while (!left.empty()) {
+    for (const auto& [node, reply] : call_nodes(client, std::exchange(left, {}), request, kPushMs)) {
+      if (!reply.error) {
+        const pb::ConfigBundle theirs = parse<pb::ConfigExchange>(reply.body).bundle();
+        if (theirs.checksum() != bundle.checksum() && !includes(theirs, bundle.cluster_file()) &&
+            !edited.cluster.local)
+          edited.refusals.push_back(client.node_name(node) + " has another change");
+        // A copy of a running cluster's folder has its pid files too.
+        if (edited.cluster.local && theirs.revision() < bundle.revision())
+          edited.refusals.push_back(client.node_name(node) + " runs from another copy of the folder");
+        continue;
+      }
+      const bool is_unreachable = reply.error->fault() == Fault::kUnreachable;
+      if (is_unreachable && edited.cluster.nodes[node].drained) {
+        edited.lacks_drained = true;
+      } else if (is_unreachable && !reply.refused) {
+        edited.absent.push_back(client.node_name(node));
+      } else if (reply.refused && steady_ms() < deadline_ms) {
+        left.push_back(node);  // it may have just started, and be fetching new secrets
+      } else {
+        edited.refusals.emplace_back(reply.error->what());
+      }
+    }
+    if (!left.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(kRetryMs));
+  }
+  return edited;
 }
 
 }  // namespace
@@ -332,39 +396,42 @@ std::optional<std::string> find_refusal(const ClusterFile& cluster) {
 
 Edited push_config(const Path& path) {
   const Proposal own{ConfigFolder(path)};
-  Edited edited{.cluster = own.last, .absent = {}, .refusals = {}};
-  pb::Request request;
-  *request.mutable_exchange_config() = with_proofs({}, tokens_of(own.last)());
-  *request.mutable_exchange_config()->mutable_bundle() = own.base;
-  ClusterClient client(edited.cluster);
-  const int64_t deadline_ms = steady_ms() + kPushMs;
-  std::vector<NodeId> left(all_nodes(edited.cluster).begin(), all_nodes(edited.cluster).end());
-  while (!left.empty()) {
-    for (const auto& [node, reply] : call_nodes(client, std::exchange(left, {}), request, kPushMs)) {
-      if (!reply.error) {
-        const pb::ConfigBundle theirs = parse<pb::ConfigExchange>(reply.body).bundle();
-        if (theirs.checksum() != own.base.checksum() && !includes(theirs, own.base.cluster_file()) &&
-            !edited.cluster.local)
-          edited.refusals.push_back(client.node_name(node) + " has another change");
-        // A copy of a running cluster's folder has its pid files too.
-        if (edited.cluster.local && theirs.revision() < own.base.revision())
-          edited.refusals.push_back(client.node_name(node) + " runs from another copy of the folder");
-        continue;
-      }
-      const bool is_unreachable = reply.error->fault() == Fault::kUnreachable;
-      if (is_unreachable && edited.cluster.nodes[node].drained) {
-        edited.lacks_drained = true;
-      } else if (is_unreachable && !reply.refused) {
-        edited.absent.push_back(client.node_name(node));
-      } else if (reply.refused && steady_ms() < deadline_ms) {
-        left.push_back(node);  // it may have just started, and be fetching new secrets
-      } else {
-        edited.refusals.emplace_back(reply.error->what());
-      }
-    }
-    if (!left.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(kRetryMs));
+  return push_bundle(own.last, own.base);
+}
+
+pb::ConfigBundle fetch_bundle(const ClusterFile& cluster) {
+  return cluster.local ? installed_bundle(cluster) : *ask_most_keepers(cluster).newest();
+}
+
+Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets&)>& change) {
+  std::optional<pb::ConfigBundle> next;
+  if (cluster.local) {
+    refuse_running_copy(cluster);
+    ConfigFolder folder(cluster.path);
+    folder.install(next.emplace(with_secrets(cluster, folder.bundle(), folder.cluster().revision + 1, change)));
   }
-  return edited;
+  for (const int64_t deadline_ms = steady_ms() + kRivalryMs; !next;) {
+    if (steady_ms() > deadline_ms) fail_of_rivalry();
+    next = agree_on_secrets(ask_most_keepers(cluster), change);
+  }
+  return push_bundle(file_of(*next, cluster), *next);
+}
+
+// A leader renews its lease by itself, so the wait begins once one has the change.
+void outlast_leases(const Edited& edited) {
+  constexpr int64_t kElectionMs = 90'000;
+  constexpr int64_t kClockSlackMs = 500;
+  ClusterClient client(edited.cluster);
+  pb::ConfigExchange offer;
+  *offer.mutable_bundle() = edited.bundle;
+  for (const int64_t deadline_ms = steady_ms() + kElectionMs;; pause_for_rivals()) {
+    const std::vector<NodeId> leader = {fetch_status(client, {.patience_ms = kElectionMs}).leader()};
+    if (!exchange(edited.cluster, leader, offer, kPushMs).of.empty()) break;
+    if (steady_ms() > deadline_ms)
+      fail(Fault::kUnreachable, "{} leads, and may still accept the ended tokens: see its log, and run this again",
+           client.node_name(leader[0]));
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(secrets_lease_ms(edited.cluster.nodes.size()) + kClockSlackMs));
 }
 
 void edit_local_cluster(const Path& path, const ConfigChange& change) {

@@ -19,6 +19,7 @@ std::optional<std::string> find_refusal(const ClusterFile& cluster);
 
 struct Edited {
   ClusterFile cluster;
+  pb::ConfigBundle bundle;
   std::vector<std::string> absent;    // nodes that did not answer; they fetch it when they return
   std::vector<std::string> refusals;  // why others that run do not have it
   bool lacks_drained = false;         // a drained node did not answer, which is not named as absent
@@ -43,6 +44,14 @@ Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consen
 
 // The same for a local cluster, whose nodes find the result in their folder. They need not run.
 void edit_local_cluster(const Path& path, const ConfigChange& change);
+
+// Changes only secrets, with the consent of most keepers. It sends no edit of a cluster file, and on real hosts it
+// needs no folder, so a node may call it.
+Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets&)>& change);
+// The bundle that most keepers have. Writes nothing.
+pb::ConfigBundle fetch_bundle(const ClusterFile& cluster);
+// Waits until the nodes that have missed this change no longer accept the tokens from before it.
+void outlast_leases(const Edited& edited);
 
 // Once there is a leader again, makes the changes that only some keepers had agreed to final.
 void confirm_config(const Path& path);

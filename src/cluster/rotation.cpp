@@ -9,9 +9,7 @@
 #include "catalog/config/tokens.h"
 #include "catalog/config/topology.h"
 #include "catalog/etcd/etcd_client.h"
-#include "client/status.h"
 #include "cluster/secrets.h"
-#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -124,16 +122,6 @@ void await_distrust(const ClusterFile& cluster) {
   }
 }
 
-// A drained node that has not answered may run, and accepts the old tokens until its lease ends. If it leads,
-// it renews that by itself, so the wait begins once another leader answers.
-void outlast_leases(const ClusterFile& cluster) {
-  constexpr int64_t kClockSlackMs = 500;
-  ClusterClient client(cluster);
-  fetch_status(client, {.patience_ms = kRestartsMs});
-  std::this_thread::sleep_for(
-      std::chrono::milliseconds(secrets_lease_ms(cluster.nodes.size()) + kClockSlackMs));
-}
-
 }  // namespace
 
 // A node must accept the new token before any other shows it, so that takes a revision of its own.
@@ -182,7 +170,7 @@ Edited finish_rotation(const Path& cluster_path) {
     });
   }
   require_all_nodes(edited, "may still accept the old tokens");
-  if (edited.lacks_drained) outlast_leases(edited.cluster);
+  if (edited.lacks_drained) outlast_leases(edited);
   await_distrust(edited.cluster);
   unfinished.end();
   return edited;

@@ -77,11 +77,15 @@ Gateway::Gateway(const ClusterFile& cluster, HostNode host)
   read_budget_->merge_bytes = static_cast<int64_t>(std::max(cluster.memory_bytes / 32, kLeastMergeBytes));
 }
 
-Gateway::Access Gateway::access_of(const RequestHead& request) const {
+std::shared_ptr<const Grant> Gateway::access_of(const RequestHead& request) const {
+  static const Grant full{kTokenName, Right::kAll};
+  static const Grant read_only{kReadOnlyTokenName, Right::kRead};
   const std::string shown = request.token();
   const auto state = agreed_.get();
-  if (is_token(shown, state->tokens)) return Access::kFull;
-  return is_token(shown, state->read_only_tokens) ? Access::kReadOnly : Access::kNone;
+  if (is_token(shown, state->tokens)) return {state, &full};
+  if (is_token(shown, state->read_only_tokens)) return {state, &read_only};
+  const auto found = state->grants.find(hash_of_token(shown));
+  return {state, found == state->grants.end() ? nullptr : &found->second};
 }
 
 bool Gateway::await_current_tokens() const {

@@ -22,8 +22,8 @@ class Gateway {
   size_t max_connections() const { return max_connections_; }
   LookupStatistics& lookups() { return lookups_; }
 
-  enum class Access : uint8_t { kNone, kReadOnly, kFull };
-  Access access_of(const RequestHead& request) const;
+  // What the request's token allows. Null if it has no valid one.
+  std::shared_ptr<const Grant> access_of(const RequestHead& request) const;
   // Waits a while for the node to be sure that `access_of` goes by the current tokens. With a lease it only
   // reads the clock.
   bool await_current_tokens() const;

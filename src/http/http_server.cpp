@@ -26,8 +26,8 @@ constexpr int64_t kNeverIdle = INT64_MAX;
 // One connection and its thread.
 class Session {
  public:
-  Session(File socket, const TlsContext& tls, Gateway& gateway, const std::atomic<bool>& crowded)
-      : socket_(std::move(socket)),
+  Session(File socket, const TlsContext& tls, Gateway& gateway, const std::vector<Route>& routes, const std::atomic<bool>& crowded)
+      : socket_(std::move(socket)), routes_(routes),
         crowded_(crowded),
         thread_([this, tls, &gateway] { run(tls, gateway); }) {}
   ~Session() { hang_up(); }
@@ -45,7 +45,7 @@ class Session {
       if (crowded_) connection.end_after_response();
     };
     do {
-      serve_request(gateway, connection, on_authorized);
+      serve_request(gateway, routes_, connection, on_authorized);
       if (idle_since_ms_ == kNeverIdle) idle_since_ms_ = steady_ms();
     } while (connection.is_reusable());
   }
@@ -69,6 +69,7 @@ class Session {
   }
 
   File socket_;
+  const std::vector<Route>& routes_;
   const std::atomic<bool>& crowded_;
   bool evicted_ = false;
   std::atomic<int64_t> idle_since_ms_ = steady_ms();  // with no authorized request in progress
@@ -80,8 +81,8 @@ class Session {
 
 class HttpServer::Listener {
  public:
-  Listener(const ClusterFile& cluster, const HostNode& host)
-      : gateway_(cluster, host), tls_({cluster.certificate_file(), cluster.key_file()}, [cluster] {
+  Listener(const ClusterFile& cluster, const HostNode& host, std::vector<Route> routes)
+      : gateway_(cluster, host), routes_(std::move(routes)), tls_({cluster.certificate_file(), cluster.key_file()}, [cluster] {
           return load_tls_context(cluster);
         }) {
     listen_on(socket_, cluster.nodes.at(host.self).http_address);
@@ -112,7 +113,7 @@ class HttpServer::Listener {
   void accept() {
     try {
       if (std::optional<Socket> socket = accept_from(socket_)) {
-        sessions_.emplace_back(File(socket->release(), "a connection"), tls_.get(), gateway_, crowded_);
+        sessions_.emplace_back(File(socket->release(), "a connection"), tls_.get(), gateway_, routes_, crowded_);
       }
     } catch (const std::exception& error) {
       log("http_accept_failed", "{}", error.what());
@@ -128,6 +129,7 @@ class HttpServer::Listener {
   }
 
   Gateway gateway_;
+  const std::vector<Route> routes_;
   Reloading<SSL_CTX> tls_;
   boost::asio::io_context io_{1};
   Socket socket_{io_};
@@ -137,9 +139,9 @@ class HttpServer::Listener {
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(const ClusterFile& cluster, const HostNode& host) {
+HttpServer::HttpServer(const ClusterFile& cluster, const HostNode& host, std::vector<Route> more_routes) {
   if (!cluster.nodes.at(host.self).http_address.empty())
-    listener_ = std::make_unique<Listener>(cluster, host);
+    listener_ = std::make_unique<Listener>(cluster, host, routes_with(std::move(more_routes)));
 }
 
 HttpServer::~HttpServer() = default;

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "catalog/config/cluster_file.h"
-#include "client/host_node.h"
+#include "http/routes.h"
 
 namespace prefixsort {
 
@@ -13,7 +13,7 @@ class HttpServer {
  public:
   // Does nothing if the node has no `http_address`, and throws if that is taken. The file must be an agreed
   // one.
-  HttpServer(const ClusterFile& cluster, const HostNode& host);
+  HttpServer(const ClusterFile& cluster, const HostNode& host, std::vector<Route> more_routes);
   ~HttpServer();  // breaks off open requests
 
  private:

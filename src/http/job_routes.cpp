@@ -8,6 +8,7 @@
 #include "http/preconditions.h"
 #include "http/read_response.h"
 #include "http/streamed_body.h"
+#include "input/roots.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -122,6 +123,24 @@ void answer_accepted(const ApiCall& call, uint64_t job) {
                           to_text({{"job", job_name(job)}}, -1));
 }
 
+// A job can copy whatever the nodes may read into a table.
+void permit_input(const ApiCall& call, pb::InputKind kind) {
+  if (call.grant.right == Right::kAll || kind == pb::INPUT_UPLOAD) return;
+  if (kind == pb::INPUT_DATASET) {
+    if (!call.grant.tables.empty()) throw HttpError(403, "only a token for all tables may use a dataset");
+    return;
+  }
+  const ClusterFile cluster = call.client.cluster();
+  const Roots roots(cluster.input_roots);
+  if (roots.contains(cluster.path) || roots.contains(cluster.secrets) || roots.contains(call.gateway.scratch()))
+    throw HttpError(403, "the cluster's secrets lie under an input root, so only its own token may name files");
+}
+
+pb::JobView permitted(const ApiCall& call, pb::JobView job) {
+  call.permit(job.record().has_spec() ? job.record().spec().table() : job.record().loading_for());
+  return job;
+}
+
 void submit(const ApiCall& call) {
   const Json body = parse_fields(call.read_text(kMaxJsonBytes));
   HttpJob job;
@@ -129,6 +148,8 @@ void submit(const ApiCall& call) {
   const bool removes = !job.removed_keys.empty() || !job.removed_prefixes.empty();
   if (job.request.input_kind == pb::INPUT_UPLOAD && !(job.request.merge && removes))
     fail(Fault::kUsage, "give one of dataset, shared and local, or PUT the keys to /v1/tables/NAME");
+  call.permit(job.request.table);
+  permit_input(call, job.request.input_kind);
   const Gateway::Slot turn = removes ? call.gateway.take_turn() : nullptr;
   answer_accepted(call, start_job(call, job, job.request.to_spec()));
 }
@@ -171,19 +192,20 @@ void status(const ApiCall& call) {
   // In steps, so that a client that has hung up keeps no place, here or at the leader.
   for (const int64_t end_ms = steady_ms() + static_cast<int64_t>(wait_ms);;) {
     const int64_t step_ms = std::clamp<int64_t>(end_ms - steady_ms(), 0, kWaitStepMs);
-    const pb::JobView job = fetch_job(call.client, id, static_cast<uint32_t>(step_ms));
+    const pb::JobView job = permitted(call, fetch_job(call.client, id, static_cast<uint32_t>(step_ms)));
     if (has_ended(job) || steady_ms() >= end_ms || call.connection.has_client_left())
       return call.answer(job_json(call.client, job));
   }
 }
 
 void report(const ApiCall& call) {
-  const pb::JobView job = fetch_report(call.client, parse_job_id(call.names[0]));
+  const pb::JobView job = permitted(call, fetch_report(call.client, parse_job_id(call.names[0])));
   serve_listing(call, [&] { return report_json(call.client, job); });
 }
 
 void cancel(const ApiCall& call) {
   call.refuse_fields();
+  if (!call.grant.tables.empty()) permitted(call, fetch_job(call.client, parse_job_id(call.names[0]), 0));
   const pb::JobView job = cancel_job(call.client, parse_job_id(call.names[0]));
   if (job.record().state() == pb::JOB_COMMITTED) throw HttpError(409, "the job has already committed");
   call.answer(job_json(call.client, job));
@@ -192,13 +214,13 @@ void cancel(const ApiCall& call) {
 }  // namespace
 
 std::vector<Route> job_routes() {
-  return {{"POST", "/v1/jobs", submit},
+  return {{.method = "POST", .path = "/v1/jobs", .serve = submit, .permits_itself = true},
           {"PUT", "/v1/tables/*", replace, option_names()},
           {"POST", "/v1/tables/*/merge", merge, option_names()},
           {"GET", "/v1/jobs", list},
-          {"GET", "/v1/jobs/*", status, {"wait"}},
-          {"GET", "/v1/jobs/*/report", report},
-          {"POST", "/v1/jobs/*/cancel", cancel}};
+          {.method = "GET", .path = "/v1/jobs/*", .serve = status, .parameters = {"wait"}, .permits_itself = true},
+          {.method = "GET", .path = "/v1/jobs/*/report", .serve = report, .permits_itself = true},
+          {.method = "POST", .path = "/v1/jobs/*/cancel", .serve = cancel, .permits_itself = true}};
 }
 
 }  // namespace prefixsort

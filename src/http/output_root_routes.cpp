@@ -32,7 +32,7 @@ void set(const ApiCall& call) {
 }  // namespace
 
 std::vector<Route> output_root_routes() {
-  return {{"GET", "/v1/output-roots", list}, {"POST", "/v1/output-roots", set}};
+  return {{"GET", "/v1/output-roots", list}, {"POST", "/v1/output-roots", set, {}, Right::kAll}};
 }
 
 }  // namespace prefixsort

@@ -31,6 +31,11 @@ unsigned status_of(const std::exception& error) {
   }
 }
 
+void ApiCall::permit(const std::string& table) const {
+  if (!grant.covers(table))
+    throw HttpError(403, fmt::format("'{}' is not for table {}; `prefixsort token list` shows what is", grant.name, table));
+}
+
 std::string ApiCall::read_text(uint64_t max_bytes) const {
   std::string text;
   connection.read_body(max_bytes, [&](std::string_view piece) { text += piece; });
@@ -71,27 +76,36 @@ void refuse(HttpConnection& connection, ResponseHead head, std::string_view mess
   connection.respond(head, to_text({{"error", message}}, -1));
 }
 
-void route(Gateway& gateway, HttpConnection& connection, const Target& target, Gateway::Access access) {
+void authorize(const Route& route, const ApiCall& call) {
+  const Grant& grant = call.grant;
+  const Right needed = route.right.value_or(route.method == "GET" ? Right::kRead : Right::kWrite);
+  if (!grant.includes(needed)) {
+    throw HttpError(403, fmt::format("'{}' may only {}; send the one in the file 'token'{}", grant.name, name_of(grant.right),
+                                     needed == Right::kAll ? "" : fmt::format(", or one that may {}", name_of(needed))));
+  }
+  if (route.permits_itself || grant.tables.empty()) return;
+  if (!route.path.starts_with("/v1/tables/*") && !route.path.starts_with("/outback/*"))
+    throw HttpError(403, fmt::format("'{}' is only for some tables; send a token that is for all", grant.name));
+  call.permit(call.names[0]);
+}
+
+void route(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection, const Target& target, const Grant& grant) {
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
-  static const std::array all = {table_routes(),   cdx_routes(),      job_routes(),         append_routes(),
-                                 version_routes(), takedown_routes(), output_root_routes(), cluster_routes()};
-  for (const std::vector<Route>& routes : all) {
-    for (const Route& route : routes) {
-      auto names = target.match(route.path);
-      if (!names) continue;
-      allowed.push_back(route.method == "GET" ? "GET, HEAD" : route.method);
-      if (route.method != method) continue;
-      if (route.is_confidential && access != Gateway::Access::kFull)
-        throw HttpError(403, "the read-only token may not see this; send the one in the file 'token'");
-      target.allow_only(route.parameters);
-      if (method != "GET" && is_conditional(connection.request()) &&
-          std::ranges::count(route.parameters, "if_version") == 0)
-        fail(Fault::kUsage, "this request takes neither If-Match nor If-None-Match; see docs/http.md");
-      const std::shared_ptr<ClusterClient> client = gateway.client();
-      return route.serve({gateway, *client, connection, target, std::move(*names)});
-    }
+  for (const Route& route : routes) {
+    auto names = target.match(route.path);
+    if (!names) continue;
+    allowed.push_back(route.method == "GET" ? "GET, HEAD" : route.method);
+    if (route.method != method) continue;
+    const std::shared_ptr<ClusterClient> client = gateway.client();
+    const ApiCall call{gateway, *client, connection, target, std::move(*names), grant};
+    authorize(route, call);
+    target.allow_only(route.parameters);
+    if (method != "GET" && is_conditional(connection.request()) &&
+        std::ranges::count(route.parameters, "if_version") == 0)
+      fail(Fault::kUsage, "this request takes neither If-Match nor If-None-Match; see docs/http.md");
+    return route.serve(call);
   }
   if (allowed.empty()) fail(Fault::kMissing, "there is no such path; see docs/http.md");
   const std::string methods = fmt::to_string(fmt::join(allowed, ", "));
@@ -100,28 +114,31 @@ void route(Gateway& gateway, HttpConnection& connection, const Target& target, G
 
 }  // namespace
 
-void serve_request(Gateway& gateway, HttpConnection& connection, const std::function<void()>& on_authorized) {
+std::vector<Route> routes_with(std::vector<Route> more) {
+  std::vector<Route> all;
+  for (const std::vector<Route>& routes : {table_routes(), cdx_routes(), job_routes(), version_routes(),
+                                 takedown_routes(), output_root_routes(), cluster_routes(), std::move(more)})
+    all.insert(all.end(), routes.begin(), routes.end());
+  return all;
+}
+
+void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection, const std::function<void()>& on_authorized) {
   try {
     const RequestHead& request = connection.read_head();
     const Target target(request.target);
     if (request.is_read() && serve_status_page(connection, target)) return;
     if (request.is_read() && target.match("/healthz")) return serve_health(gateway, connection);
-    // These tell why there is no quorum.
-    const bool needs_lease =
-        !target.match("/v1/cluster") && !target.match("/metrics") && !target.match("/metrics/node");
+    // These tell why there is no quorum, but not to a token that may have been revoked.
+    const std::shared_ptr<const Grant> shown = gateway.access_of(request);
+    const bool needs_lease = (shown && shown->created_unix_ms != 0) ||
+        (!target.match("/v1/cluster") && !target.match("/metrics") && !target.match("/metrics/node"));
     const auto is_sure = [&] { return !needs_lease || gateway.await_current_tokens(); };
-    if (gateway.access_of(request) != Gateway::Access::kNone && !is_sure())
-      throw HttpError(503, kNoLeaseMessage);
-    const Gateway::Access access = gateway.access_of(request);
-    if (access == Gateway::Access::kNone) {
-      throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
-    }
-    if (access == Gateway::Access::kReadOnly && !request.is_read()) {
-      throw HttpError(403, "the read-only token allows only GET and HEAD; send the one in the file 'token'");
-    }
+    if (shown && !is_sure()) throw HttpError(503, kNoLeaseMessage);
+    const std::shared_ptr<const Grant> grant = gateway.access_of(request);
+    if (!grant) throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
     on_authorized();
-    connection.go_on_while([&] { return is_sure() && gateway.access_of(request) != Gateway::Access::kNone; });
-    route(gateway, connection, target, access);
+    connection.go_on_while([&] { return is_sure() && gateway.access_of(request); });
+    route(gateway, routes, connection, target, *grant);
   } catch (const ClientGone&) {
     throw;
   } catch (const std::exception& error) {

@@ -14,7 +14,10 @@ struct ApiCall {
   HttpConnection& connection;
   const Target& target;
   std::vector<std::string> names;  // the variable steps of its path
+  const Grant& grant;
 
+  // Throws unless the token is for this table.
+  void permit(const std::string& table) const;
   std::string read_text(uint64_t max_bytes) const;
   // For a change that takes no body. One that was ignored might have held a guard.
   void refuse_fields() const;
@@ -31,7 +34,9 @@ struct Route {
   std::string_view path;    // a star stands for one step
   void (*serve)(const ApiCall&);
   std::vector<std::string_view> parameters;
-  bool is_confidential = false;  // a GET that the read-only token does not allow
+  std::optional<Right> right{};  // that it needs; by default, to read for a GET and otherwise to write
+  // Unless it calls `permit` itself, a token must be for the table in its path, or else for all tables.
+  bool permits_itself = false;
 };
 
 // docs/openapi.yaml describes them all.
@@ -43,6 +48,8 @@ std::vector<Route> takedown_routes();
 std::vector<Route> output_root_routes();
 std::vector<Route> cdx_routes();
 std::vector<Route> cluster_routes();
+// All those, and some more.
+std::vector<Route> routes_with(std::vector<Route> more);
 
 // Needs no token, so it says no more than whether a leader answers this node.
 void serve_health(Gateway& gateway, HttpConnection& connection);
@@ -50,6 +57,6 @@ void serve_health(Gateway& gateway, HttpConnection& connection);
 unsigned status_of(const std::exception& error);
 
 // Reads one request and answers it. `on_authorized` is called once it has shown the token.
-void serve_request(Gateway& gateway, HttpConnection& connection, const std::function<void()>& on_authorized);
+void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection, const std::function<void()>& on_authorized);
 
 }  // namespace prefixsort

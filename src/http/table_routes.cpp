@@ -7,7 +7,14 @@ namespace prefixsort {
 namespace {
 
 void list(const ApiCall& call) {
-  serve_listing(call, [&] { return tables_json(list_tables(call.client)); });
+  serve_listing(call, [&] {
+    pb::TableList list = list_tables(call.client);
+    auto& tables = *list.mutable_tables();
+    const auto is_barred = [&](const pb::TableSummary& table) { return !call.grant.covers(table.name()); };
+    tables.erase(std::remove_if(tables.begin(), tables.end(), is_barred), tables.end());
+    if (!call.grant.tables.empty()) list.clear_datasets();
+    return tables_json(list);
+  });
 }
 
 void list_parts(const ApiCall& call) {
@@ -50,7 +57,7 @@ void stream_keys(const ApiCall& call) {
 }  // namespace
 
 std::vector<Route> table_routes() {
-  return {{"GET", "/v1/tables", list},
+  return {{.method = "GET", .path = "/v1/tables", .serve = list, .permits_itself = true},
           {"GET", "/v1/tables/*", list_parts},
           {"DELETE", "/v1/tables/*", remove, {"if_version"}},
           {"GET", "/v1/tables/*/parts/*", stream_part},

@@ -51,7 +51,7 @@ void lift(const ApiCall& call) {
 }  // namespace
 
 std::vector<Route> takedown_routes() {
-  return {{.method = "GET", .path = "/v1/tables/*/takedowns", .serve = list, .is_confidential = true},
+  return {{.method = "GET", .path = "/v1/tables/*/takedowns", .serve = list, .right = Right::kWrite},
           {"POST", "/v1/tables/*/takedowns", add},
           {"POST", "/v1/tables/*/takedowns/*/lift", lift}};
 }

@@ -6,6 +6,7 @@
 
 #include "base/workers.h"
 #include "catalog/config/config_bundle.h"
+#include "catalog/config/grants.h"
 
 namespace prefixsort {
 
@@ -21,6 +22,7 @@ class AgreedConfig {
     ClusterFile cluster;
     std::vector<std::string> tokens;  // the one to show comes first
     std::vector<std::string> read_only_tokens;
+    Grants grants;
   };
 
   // Begins with what the node's data folder remembers, unless the host's folder proves to be later, or
