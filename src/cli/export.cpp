@@ -30,7 +30,7 @@ std::map<std::string, ExportFormat> formats() {
 
 void run_export(ClusterClient& client, const ExportArguments& arguments) {
   const int64_t start_ms = steady_ms();
-  OpenTable table(client, arguments.table);
+  TableSet table(client, arguments.table, {});
   const pb::Totals& totals = table.summary().totals();
   ProgressBar bar;
   const auto progress = [&](uint64_t bytes) {
@@ -42,9 +42,10 @@ void run_export(ClusterClient& client, const ExportArguments& arguments) {
   const auto [parts, kept] =
       arguments.shared || to_s3 ? export_on_nodes(table, options) : export_table(table, options);
   bar.clear();
+  std::string_view less = table.head().taken_down().empty() ? "" : ", less any that are taken down,";
+  if (table.is_view()) less = ", less any that its tables share or that are taken down,";
   tell("exported {} to {}: {}{} in {}{}, {}", arguments.table, arguments.dir,
-       format_count(totals.keys(), "key"),
-       table.taken_down().empty() ? "" : ", less any that are taken down,", format_count(parts, "part"),
+       format_count(totals.keys(), "key"), less, format_count(parts, "part"),
        kept > 0 ? fmt::format(" ({} from an earlier try)", kept) : "",
        format_duration(steady_ms() - start_ms));
 }

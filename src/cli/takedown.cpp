@@ -83,7 +83,8 @@ void define_takedown(CLI::App& program) {
   adding.add_option("--prefix", options->prefixes, "The keys that start with this")
       ->allow_extra_args(false)
       ->type_name("P");
-  adding.add_option("--url", options->urls, "The CDX lines of this URL, of example.org/a/* or of *.example.org")
+  adding
+      .add_option("--url", options->urls, "The CDX lines of this URL, of example.org/a/* or of *.example.org")
       ->allow_extra_args(false)
       ->type_name("PATTERN");
   adding.add_option("--keys", options->lists, "The keys in this file, one a line")

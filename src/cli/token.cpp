@@ -53,7 +53,8 @@ void define_token(CLI::App& program) {
   token.require_subcommand(1);
   const auto define = [&](const char* name, auto action, const char* description) -> CLI::App& {
     CLI::App& command = *token.add_subcommand(name, description);
-    command.callback([options, action, load_cluster = add_cluster_option(command)] { action(load_cluster(), *options); });
+    command.callback(
+        [options, action, load_cluster = add_cluster_option(command)] { action(load_cluster(), *options); });
     return command;
   };
   CLI::App& creating = define("create", create, "Make a token, and print it");

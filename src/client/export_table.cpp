@@ -14,16 +14,21 @@ size_t export_threads() { return transfer_threads(32); }
 
 }  // namespace
 
-std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count) {
-  const std::vector<Part> stored = read_parts(table);
-  if (count || stored.empty()) return cut_evenly(table, stored, count.value_or(1), export_threads());
-  std::vector<Slices> parts;
-  parts.reserve(stored.size());
-  for (const Part& part : stored) parts.push_back({part.slice});
+std::vector<ReadOptions> plan_parts(TableSet& tables, std::optional<uint64_t> count) {
+  std::vector<ReadOptions> parts;
+  if (tables.is_view()) {
+    for (KeyBounds& bounds : cut_view(tables, count.value_or(tables.summary().parts()), export_threads()))
+      parts.push_back({.bounds = std::move(bounds)});
+  } else if (const std::vector<Part> stored = read_parts(tables.head()); count || stored.empty()) {
+    for (Slices& slices : cut_evenly(tables.head(), stored, count.value_or(1), export_threads()))
+      parts.push_back({.slices = std::move(slices)});
+  } else {
+    for (const Part& part : stored) parts.push_back({.slices = {part.slice}});
+  }
   return parts;
 }
 
-Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
+Totals write_part(TableSet& tables, const ReadOptions& part, PartWriter& writer,
                   const std::function<void(uint64_t)>& advance, size_t threads) {
   uint64_t bytes = 0;
   bool owes_line_end = false;
@@ -37,7 +42,7 @@ Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
     owes_line_end = !lines.ends_with('\n');
     if (bytes >= kProgressEveryBytes) advance(std::exchange(bytes, 0));
   };
-  const Totals totals = read_lines(table, {.slices = slices}, write, threads);
+  const Totals totals = read_lines(tables, part, write, threads);
   advance(bytes);
   writer.finish();
   return totals;
@@ -51,8 +56,8 @@ void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& tabl
          table.name());
 }
 
-Exported export_table(OpenTable& table, const ExportOptions& options) {
-  const std::vector<Slices> parts = plan_parts(table, options.parts);
+Exported export_table(TableSet& tables, const ExportOptions& options) {
+  const std::vector<ReadOptions> parts = plan_parts(tables, options.parts);
   ExportFolder folder(options.dir, options.format, parts.size());
   std::vector<Totals> written(parts.size());
   std::atomic<uint64_t> done_bytes = 0;
@@ -62,10 +67,10 @@ Exported export_table(OpenTable& table, const ExportOptions& options) {
     options.progress(done_bytes += bytes);
   };
   crew.share(parts.size(), export_threads(), [&](size_t number) {
-    written[number] =
-        write_part(table, parts[number], *folder.open_part(number), advance, export_threads() / parts.size());
+    written[number] = write_part(tables, parts[number], *folder.open_part(number), advance,
+                                 export_threads() / parts.size());
   });
-  check_totals(written, table.summary());
+  check_totals(written, tables.summary());
   folder.publish();
   return {parts.size()};
 }

@@ -20,12 +20,12 @@ struct Exported {
 };
 
 // Writes a folder of this client's that appears whole, and only if its keys add up to the table.
-Exported export_table(OpenTable& table, const ExportOptions& options);
+Exported export_table(TableSet& tables, const ExportOptions& options);
 
 // Its steps, which an export on the nodes has too. `advance` gets the bytes read since it was last called.
-std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count);
+std::vector<ReadOptions> plan_parts(TableSet& tables, std::optional<uint64_t> count);
 // The totals include the keys that are taken down.
-Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
+Totals write_part(TableSet& tables, const ReadOptions& part, PartWriter& writer,
                   const std::function<void(uint64_t)>& advance, size_t threads = 1);
 void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table);
 

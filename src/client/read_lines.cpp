@@ -76,17 +76,29 @@ void read_in_parallel(OpenTable& table, BlockStream& stream, bool as_stored, Ran
   });
 }
 
+Totals read_view(TableSet::Cursor keys, LineBuffer& lines, uint64_t limit) {
+  while (limit > 0 && keys.next()) {
+    const uint64_t count = std::min(keys.entry().count, limit);
+    lines.add(keys.entry().key, count);
+    limit -= count;
+  }
+  lines.flush();
+  return keys.stored();
+}
+
 }  // namespace
 
-Totals read_lines(OpenTable& table, ReadOptions options, const WriteLines& write, size_t threads,
+Totals read_lines(TableSet& tables, ReadOptions options, const WriteLines& write, size_t threads,
                   uint64_t limit) {
   constexpr size_t kPieceBytes = 64 << 10;
   constexpr size_t kBatchesOfSmallRead = 3;
+  LineBuffer lines(kPieceBytes, write);
+  if (tables.is_view()) return read_view({tables, options.bounds}, lines, limit);
+  OpenTable& table = tables.head();
   const bool may_share = threads > 1 && limit == UINT64_MAX;
   const bool as_stored = options.as_stored;
   BlockStream stream(table, std::move(options));
   RangeCheck check(table);
-  LineBuffer lines(kPieceBytes, write);
   BatchCursor batch(table, as_stored);
   for (size_t batches = 1; limit > 0 && batch.load(stream); ++batches) {
     while (limit > 0 && batch.next()) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/block_stream.h"
+#include "client/table_set.h"
 
 namespace prefixsort {
 
@@ -10,7 +10,8 @@ using WriteLines = std::function<void(std::string_view)>;
 // repeats. A piece is whole lines, or one long key whose LF starts the next. A long read without a `limit` of
 // lines is decoded on up to so many `threads`, each of which takes up to 10 MB and calls `write` in its turn.
 // Returns what was read, keys that are taken down included.
-Totals read_lines(OpenTable& table, ReadOptions options, const WriteLines& write, size_t threads,
+// Of a view it takes only the bounds.
+Totals read_lines(TableSet& tables, ReadOptions options, const WriteLines& write, size_t threads,
                   uint64_t limit = UINT64_MAX);
 
 }  // namespace prefixsort

@@ -14,6 +14,6 @@ inline unsigned export_slots(const ClusterFile& cluster) {
 // Has the nodes write the table to a folder that they share, or to S3. No key passes through this client. It
 // only hands out the steps: one node opens the draft, all write parts, and one publishes. The parts that an
 // earlier try has finished are kept.
-Exported export_on_nodes(OpenTable& table, const ExportOptions& options);
+Exported export_on_nodes(TableSet& tables, const ExportOptions& options);
 
 }  // namespace prefixsort

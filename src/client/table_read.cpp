@@ -9,14 +9,19 @@ KeyBounds bounds_of(const Selection& selection) {
   return bounds;
 }
 
+TableSet::Options narrowed(TableSet::Options options, const Selection& selection) {
+  options.part = selection.part;
+  if (!selection.part) options.bounds = bounds_of(selection);
+  return options;
+}
+
 }  // namespace
 
 TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
-                     ReadWatcher watcher)
-    : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection), selection.part,
-             std::move(watcher)),
-      part_(selection.part ? std::optional(find_part(table_, *selection.part)) : std::nullopt),
-      options_{.slices = part_ ? std::vector{part_->slice} : table_.everything(),
+                     TableSet::Options options)
+    : tables_(client, name, narrowed(std::move(options), selection)),
+      part_(selection.part ? std::optional(find_part(tables_.head(), *selection.part)) : std::nullopt),
+      options_{.slices = part_ ? std::vector{part_->slice} : tables_.head().everything(),
                .bounds = bounds_of(selection)},
       limit_(selection.limit) {}
 

@@ -13,22 +13,22 @@ struct Selection {
   uint64_t limit = UINT64_MAX;  // only the first so many
 };
 
-// An open table, and a selection of its keys.
+// An open table or view, and a selection of its keys.
 class TableRead {
  public:
   TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
-            ReadWatcher watcher = {});
+            TableSet::Options options = {});
 
-  const pb::TableSummary& summary() const { return table_.summary(); }
+  const pb::TableSummary& summary() const { return tables_.summary(); }
   // Of the part, or else of the table.
   uint64_t most_bytes() const { return part_ ? part_->bytes : summary().totals().bytes(); }
   // See `read_lines`.
   void write_lines(const WriteLines& write, size_t threads = 1) {
-    read_lines(table_, options_, write, threads, limit_);
+    read_lines(tables_, options_, write, threads, limit_);
   }
 
  private:
-  OpenTable table_;
+  TableSet tables_;
   std::optional<Part> part_;
   ReadOptions options_;
   uint64_t limit_;

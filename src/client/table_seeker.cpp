@@ -99,16 +99,19 @@ std::optional<std::string> TableSeeker::step_within(size_t range, const std::str
   do {
     table_.note_step(range);
     try {
-      if (steady_ms() >= next_spread_ms && call.wants_spread_copy()) return step_in_spread_copy(range, start, keys);
+      if (steady_ms() >= next_spread_ms && call.wants_spread_copy())
+        return step_in_spread_copy(range, start, keys);
     } catch (const Error&) {
-      next_spread_ms = steady_ms() + kSpreadRetryMs;  // if the segments are out of reach too, their call says so
+      next_spread_ms =
+          steady_ms() + kSpreadRetryMs;  // if the segments are out of reach too, their call says so
     }
   } while (!call.poll(accept));
   return found;
 }
 
 // Some of the files each take a share of the step, and the one that gets least far counts.
-std::optional<std::string> TableSeeker::step_in_spread_copy(size_t range, const std::string& key, int64_t keys) {
+std::optional<std::string> TableSeeker::step_in_spread_copy(size_t range, const std::string& key,
+                                                            int64_t keys) {
   constexpr int64_t kFilesAtOnce = 32;
   constexpr int64_t kTimeoutMs = 2'000;
   const auto check = [&] { table_.note_step(range); };

@@ -19,10 +19,11 @@ class TableSeeker {
     std::vector<OrdinalSpan> spans;
     uint64_t keys = 0;
   };
-  // Cuts the first and the last of some whole ranges to the bounds. A spread copy has no ordinals, so this waits
-  // for segments.
+  // Cuts the first and the last of some whole ranges to the bounds. A spread copy has no ordinals, so this
+  // waits for segments.
   Trimmed trim(std::vector<OrdinalSpan> ranges, const KeyBounds& bounds);
-  // A key that is about so many keys above this one, or below it if that is negative. None at the table's end.
+  // A key that is about so many keys above this one, or below it if that is negative. None at the table's
+  // end.
   std::optional<std::string> step(const std::string& key, int64_t keys);
 
  private:

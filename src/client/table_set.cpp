@@ -7,8 +7,10 @@
 namespace prefixsort {
 
 // Whoever may not read a name does not learn whether it exists.
-TableSet::Member TableSet::open_head(ClusterClient& client, const std::string& name, const Options& options) try {
-  return Member(client, name, options.bounds, options.part, options.watcher, OpenTable::Purpose::kReadTableOrView);
+TableSet::Member TableSet::open_head(ClusterClient& client, const std::string& name,
+                                     const Options& options) try {
+  return Member(client, name, options.bounds, options.part, options.watcher,
+                OpenTable::Purpose::kReadTableOrView);
 } catch (const Error& error) {
   if (error.fault() == Fault::kMissing) options.permit(name);
   throw;
@@ -39,11 +41,13 @@ void TableSet::open_tables(const Options& options) try {
   ClusterClient& client = head().client();
   const auto is_current = [&](const Member& one) {
     const pb::TableSummary& opened = one.table.summary();
-    return OpenTable(client, opened.name(), KeyBounds{opened_.from, opened_.from}).summary().job() == opened.job();
+    return OpenTable(client, opened.name(), KeyBounds{opened_.from, opened_.from}).summary().job() ==
+           opened.job();
   };
   const int64_t deadline_ms = steady_ms() + kClientPatienceMs;
   do {
-    if (steady_ms() > deadline_ms) fail(Fault::kUnreachable, "its tables change faster than they can be opened; try again");
+    if (steady_ms() > deadline_ms)
+      fail(Fault::kUnreachable, "its tables change faster than they can be opened; try again");
     tables_.clear();
     for (const std::string& table : head().tables())
       tables_.emplace_back(client, table, opened_, std::nullopt, options.watcher);

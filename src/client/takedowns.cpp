@@ -87,7 +87,8 @@ bool NewTakedown::is_stored(const std::string& key) {
   const KeyBounds bounds{key, key + '\0'};
   const TableSet tables(client_, table_, {bounds});
   return std::ranges::any_of(tables.members(), [&](TableSet::Member* one) {
-    return TableCursor(one->table, {.slices = one->table.everything(), .bounds = bounds, .as_stored = true}).next();
+    return TableCursor(one->table, {.slices = one->table.everything(), .bounds = bounds, .as_stored = true})
+        .next();
   });
 }
 

@@ -68,6 +68,7 @@ std::optional<SharedView> ViewCache::open(const std::string& name, const KeyBoun
   lock.unlock();
   if (refreshes) refreshing_.post([=, this] { refresh(name, *table); });
   if (!view.taken_down) return std::nullopt;
+  if (!view.head->tables().empty()) return view;
 
   for (auto [number, last] = outline->splitters.ranges_within(bounds.from, bounds.to); number <= last;
        ++number) {
@@ -106,7 +107,8 @@ void ViewCache::fetch_outline(const std::string& name, Table& table, uint64_t af
                               ? share_taken_down(client_, view.taken_down(), {})
                               : nullptr;
   if (view.has_summary()) outline = std::make_shared<Ranges>(std::move(view));
-  if (!outline || std::cmp_not_equal(outline->view.groups_size(), outline->splitters.size() + 1))
+  if (!outline || (outline->view.tables().empty() &&
+                   std::cmp_not_equal(outline->view.groups_size(), outline->splitters.size() + 1)))
     fail(Fault::kCorrupt, "the outline of table {} does not add up", name);
 
   lock.lock();

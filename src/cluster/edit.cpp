@@ -131,7 +131,8 @@ Pulled ask_most_keepers(const ClusterFile& cluster) {
   Pulled pulled = ask_for_bundles(cluster, cluster);
   if (const pb::ConfigBundle* newest = pulled.newest()) {
     const ClusterFile latest = file_of(*newest, cluster);
-    if (latest.keepers != cluster.keepers && latest.revision > cluster.revision) return ask_most_keepers(latest);
+    if (latest.keepers != cluster.keepers && latest.revision > cluster.revision)
+      return ask_most_keepers(latest);
     if (pulled.has_most_of(latest.keepers)) return pulled;
   }
   fail(Fault::kUnreachable, "too few keepers answer: {}",
@@ -239,7 +240,8 @@ pb::ConfigBundle with_secrets(const ClusterFile& own, const pb::ConfigBundle& ba
 void pause_for_rivals() { std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs))); }
 
 // One try, by the answers of most keepers. It also finishes what a command was cut short in.
-std::optional<pb::ConfigBundle> agree_on_secrets(const Pulled& pulled, const std::function<void(Secrets&)>& change) {
+std::optional<pb::ConfigBundle> agree_on_secrets(const Pulled& pulled,
+                                                 const std::function<void(Secrets&)>& change) {
   const pb::ConfigBundle& base = pulled.unfinished() != nullptr ? *pulled.unfinished() : *pulled.newest();
   pb::ConfigBundle next = with_secrets(pulled.route, base, pulled.highest_revision() + 1, change);
   if (agree(file_of(*pulled.newest(), pulled.route), pulled, base, next)) return next;
@@ -306,8 +308,7 @@ void check_lowered_memory(const ClusterFile& last, const ClusterFile& next) try 
 pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, Consent consent) {
   std::vector<std::string> offered;
   const int64_t deadline_ms = steady_ms() + kRivalryMs;
-  for (; steady_ms() < deadline_ms;
- pause_for_rivals()) {
+  for (; steady_ms() < deadline_ms; pause_for_rivals()) {
     const Pulled pulled = pull(path);
     const Proposal proposal{ConfigFolder(path)};
     check_lowered_memory(proposal.last, proposal.cluster);
@@ -408,7 +409,8 @@ Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets
   if (cluster.local) {
     refuse_running_copy(cluster);
     ConfigFolder folder(cluster.path);
-    folder.install(next.emplace(with_secrets(cluster, folder.bundle(), folder.cluster().revision + 1, change)));
+    folder.install(
+        next.emplace(with_secrets(cluster, folder.bundle(), folder.cluster().revision + 1, change)));
   }
   for (const int64_t deadline_ms = steady_ms() + kRivalryMs; !next;) {
     if (steady_ms() > deadline_ms) fail_of_rivalry();
@@ -428,10 +430,12 @@ void outlast_leases(const Edited& edited) {
     const std::vector<NodeId> leader = {fetch_status(client, {.patience_ms = kElectionMs}).leader()};
     if (!exchange(edited.cluster, leader, offer, kPushMs).of.empty()) break;
     if (steady_ms() > deadline_ms)
-      fail(Fault::kUnreachable, "{} leads, and may still accept the ended tokens: see its log, and run this again",
+      fail(Fault::kUnreachable,
+           "{} leads, and may still accept the ended tokens: see its log, and run this again",
            client.node_name(leader[0]));
   }
-  std::this_thread::sleep_for(std::chrono::milliseconds(secrets_lease_ms(edited.cluster.nodes.size()) + kClockSlackMs));
+  std::this_thread::sleep_for(
+      std::chrono::milliseconds(secrets_lease_ms(edited.cluster.nodes.size()) + kClockSlackMs));
 }
 
 void edit_local_cluster(const Path& path, const ConfigChange& change) {

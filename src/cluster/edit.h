@@ -45,8 +45,8 @@ Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consen
 // The same for a local cluster, whose nodes find the result in their folder. They need not run.
 void edit_local_cluster(const Path& path, const ConfigChange& change);
 
-// Changes only secrets, with the consent of most keepers. It sends no edit of a cluster file, and on real hosts it
-// needs no folder, so a node may call it.
+// Changes only secrets, with the consent of most keepers. It sends no edit of a cluster file, and on real
+// hosts it needs no folder, so a node may call it.
 Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets&)>& change);
 // The bundle that most keepers have. Writes nothing.
 pb::ConfigBundle fetch_bundle(const ClusterFile& cluster);

@@ -32,12 +32,14 @@ void create(const ApiCall& call) {
   Grant grant;
   std::string right;
   for (const auto& [name, value] : body.items()) {
-    if (name == "tables" && value.is_array() && !value.empty() && std::ranges::all_of(value, &Json::is_string)) {
+    if (name == "tables" && value.is_array() && !value.empty() &&
+        std::ranges::all_of(value, &Json::is_string)) {
       grant.tables = value;
     } else if ((name == "name" || name == "allow") && value.is_string()) {
       (name == "name" ? grant.name : right) = value;
     } else {
-      fail(Fault::kUsage, "'{}' is wrong; a token has the strings allow and name, and a list of one or more tables", name);
+      fail(Fault::kUsage,
+           "'{}' is wrong; a token has the strings allow and name, and a list of one or more tables", name);
     }
   }
   grant.right = parse_right(right);
@@ -87,7 +89,8 @@ void revoke_token(const ClusterFile& cluster, const std::string& name) {
     was_there |= std::erase_if(grants, [&](const auto& entry) { return entry.second.name == name; }) > 0;
   });
   if (!has_reached_all(edited)) outlast_leases(edited);
-  if (!was_there) fail(Fault::kMissing, "there is no token named {}; `prefixsort token list` shows them", name);
+  if (!was_there)
+    fail(Fault::kMissing, "there is no token named {}; `prefixsort token list` shows them", name);
 }
 
 Json list_tokens(const ClusterFile& cluster) {

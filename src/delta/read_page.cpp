@@ -91,7 +91,8 @@ std::optional<std::string> read_stored(const Segment& segment, const pb::ReadBlo
 // end from a page that reaches it.
 std::string read_merged(const Segment& segment, const pb::ReadBlocks& request, size_t max_bytes) {
   SegmentCursor keys(segment, {request.has_key() ? request.key() : request.hint()});
-  const uint64_t place = keys.ordinal() + std::max(request.keys_away(), -static_cast<int64_t>(keys.ordinal()));
+  const uint64_t place =
+      keys.ordinal() + std::max(request.keys_away(), -static_cast<int64_t>(keys.ordinal()));
   const uint64_t ordinal = std::min(request.has_key() ? place : request.ordinal(), segment.keys() - 1);
   if (!(keys.ordinal() == ordinal ? keys.next() : keys.seek_ordinal(ordinal)))
     fail(Fault::kCorrupt, "its copy ends too early");

@@ -33,7 +33,8 @@ std::optional<CdxMatches::Stretch> CdxMatches::stretch(KeyBounds bounds) {
   if (!bounds.to || (wanted.to && wanted.to < bounds.to)) bounds.to = wanted.to;
   std::string lead_in = bounds.from;
   collapser_ = query_.collapser();
-  for (int64_t lines = 16; !collapser_.is_settled() && lead_in > wanted.from && !bounds.is_empty(); lines *= 4) {
+  for (int64_t lines = 16; !collapser_.is_settled() && lead_in > wanted.from && !bounds.is_empty();
+       lines *= 4) {
     if (lines > kMostLines) return std::nullopt;
     lead_in = step(lead_in, -lines).value_or(wanted.from);
     scan({{bounds.from, bounds.from}, lead_in}, nullptr);

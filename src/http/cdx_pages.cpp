@@ -4,10 +4,12 @@ namespace prefixsort {
 namespace {
 
 // Drops the spans in which all keys are taken down, and returns where to start in the first of the others.
-std::string skip_hidden(OpenTable& table, const HiddenKeys& taken_down, const KeyBounds& bounds, std::vector<OrdinalSpan>& spans) {
+std::string skip_hidden(OpenTable& table, const HiddenKeys& taken_down, const KeyBounds& bounds,
+                        std::vector<OrdinalSpan>& spans) {
   if (taken_down.empty()) return bounds.from;
   for (HiddenKeyMatcher hidden(taken_down, bounds.from); !spans.empty(); spans.erase(spans.begin())) {
-    for (TableCursor keys(table, {.slices = {spans.front()}, .bounds = bounds, .as_stored = true}); keys.next();)
+    for (TableCursor keys(table, {.slices = {spans.front()}, .bounds = bounds, .as_stored = true});
+         keys.next();)
       if (!hidden.matches(keys.entry().key)) return std::string(keys.entry().key);
   }
   return {};

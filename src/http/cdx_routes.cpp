@@ -53,15 +53,16 @@ class BestLines {
 };
 
 TableSet open_tables(const ApiCall& call, const KeyBounds& bounds, ReadResponse& response) {
-  return {call.client, call.names[0], {.bounds = bounds, .watcher = response.watcher()}};
+  return {
+      call.client,
+      call.names[0],
+      {.bounds = bounds, .watcher = response.watcher(), .permit = std::bind_front(&ApiCall::permit, &call)}};
 }
 
 class CdxSearch {
  public:
   CdxSearch(const ApiCall& call, const CdxQuery& query, ReadResponse& response)
-      : query_(query),
-        response_(response),
-        tables_(open_tables(call, query.bounds(), response)) {}
+      : query_(query), response_(response), tables_(open_tables(call, query.bounds(), response)) {}
 
   void run() {
     ResponseHead head;
@@ -228,7 +229,8 @@ class CdxSearch {
   TableSet tables_;
   CdxMatches matches_{tables_, query_, [this](uint64_t bytes) { response_.count_read(bytes); }};
   uint64_t lines_left_ = window_.limit;
-  int64_t step_lines_ = static_cast<int64_t>(std::clamp<uint64_t>(lines_left_, kFirstStepLines, kMostStepLines));
+  int64_t step_lines_ =
+      static_cast<int64_t>(std::clamp<uint64_t>(lines_left_, kFirstStepLines, kMostStepLines));
   std::optional<GzipWriter> gzip_;
 };
 
@@ -263,6 +265,8 @@ void search(const ApiCall& call) {
 
 }  // namespace
 
-std::vector<Route> cdx_routes() { return {{"GET", "/v1/tables/*/cdx", search, CdxQuery::parameters()}}; }
+std::vector<Route> cdx_routes() {
+  return {{"GET", "/v1/tables/*/cdx", search, CdxQuery::parameters(), Right::kRead, true}};
+}
 
 }  // namespace prefixsort

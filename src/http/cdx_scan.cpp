@@ -31,7 +31,7 @@ uint64_t CdxCollapser::kept(const CdxLine& line, uint64_t copies) {
 bool CdxCollapser::keeps(const CdxLine& line) {
   // A line that passes all settled tests would have come to the next from any beginning, and so settles it.
   const size_t first_open = settled_;
-  for (size_t at = 0; Field& field : fields_) {
+  for (size_t at = 0; Field & field : fields_) {
     if (at++ == first_open) ++settled_;
     if (line.is_understood()) line.check_can_have(field.name);
     const std::optional<std::string> value = line.field(field.name);

@@ -16,7 +16,8 @@ bool is_out_of_range(std::string_view digits) {
   constexpr std::string_view kEarliest = "00000101000000";
   for (size_t at = 4; at < digits.size(); at += 2) {
     const std::string_view number = digits.substr(at, 2);
-    if (number < kEarliest.substr(at, number.size()) || number > kLatest.substr(at, number.size())) return true;
+    if (number < kEarliest.substr(at, number.size()) || number > kLatest.substr(at, number.size()))
+      return true;
   }
   return false;
 }
@@ -24,7 +25,9 @@ bool is_out_of_range(std::string_view digits) {
 // Walks the tree of all timestamps, digit by digit and in the order of keys.
 struct RingCover {
   void visit(const std::string& digits) {
-    const auto padded = [&](char digit) { return unix_ms_of(digits + std::string(kSecondsDigits - digits.size(), digit)); };
+    const auto padded = [&](char digit) {
+      return unix_ms_of(digits + std::string(kSecondsDigits - digits.size(), digit));
+    };
     const int64_t first_ms = padded('0');
     const int64_t last_ms = padded('9') + 999;
     // Hardly any line has such a date, so it is worth no read of its own, nor a gap between two.
@@ -36,7 +39,8 @@ struct RingCover {
     KeyBounds all;
     all.keep_prefix(prefix + digits);
     const TimeRing hole{ring.centre_ms, 0, ring.least_ms - 1};
-    const bool is_inside = ring.meets(first_ms, first_ms) && ring.meets(last_ms, last_ms) && !hole.meets(first_ms, last_ms);
+    const bool is_inside =
+        ring.meets(first_ms, first_ms) && ring.meets(last_ms, last_ms) && !hole.meets(first_ms, last_ms);
     if (is_inside || is_odd || digits.size() == kSecondsDigits) return add(std::move(all));
     // Timestamps that end here sort before the longer ones or after them.
     const bool has_own = ring.meets(unix_ms_of(digits), unix_ms_of(digits));

@@ -23,7 +23,8 @@ struct TimeRing {
 };
 
 // Bounds, in order and apart, around all lines that start with `prefix` and then a timestamp within the ring.
-// Odd timestamps sort away from their times, as "2014" does from 20141231235959, so each side may take several.
+// Odd timestamps sort away from their times, as "2014" does from 20141231235959, so each side may take
+// several.
 std::vector<KeyBounds> bounds_of_ring(const std::string& prefix, const TimeRing& ring);
 
 }  // namespace prefixsort

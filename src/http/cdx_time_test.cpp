@@ -9,7 +9,8 @@ namespace {
 
 // Its numbers are often at the ends of their ranges, or past them.
 std::string odd_timestamp(std::mt19937_64& dice) {
-  constexpr std::array kNumbers = {"00", "01", "02", "12", "13", "23", "24", "28", "31", "32", "59", "60", "99"};
+  constexpr std::array kNumbers = {"00", "01", "02", "12", "13", "23", "24",
+                                   "28", "31", "32", "59", "60", "99"};
   std::string text = std::to_string(1999 + (dice() % 3));
   while (text.size() < 18) text += kNumbers.at(dice() % kNumbers.size());
   text.resize(dice() % 2 == 0 ? kSecondsDigits : dice() % text.size());
@@ -30,7 +31,9 @@ TEST(BoundsOfRing, HoldEveryTimestampOfTheRing) {
     for (size_t at = 1; at < all.size(); ++at) ASSERT_LE(all[at - 1].to, all[at].from);
     for (const std::string& one : timestamps) {
       if (distance_ms(one) < least_ms || distance_ms(one) > most_ms) continue;
-      const auto holds = [line = "u " + one + " x"](const KeyBounds& some) { return some.from <= line && line < some.to; };
+      const auto holds = [line = "u " + one + " x"](const KeyBounds& some) {
+        return some.from <= line && line < some.to;
+      };
       ASSERT_TRUE(std::ranges::any_of(all, holds)) << one;
     }
   }

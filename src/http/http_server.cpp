@@ -26,8 +26,10 @@ constexpr int64_t kNeverIdle = INT64_MAX;
 // One connection and its thread.
 class Session {
  public:
-  Session(File socket, const TlsContext& tls, Gateway& gateway, const std::vector<Route>& routes, const std::atomic<bool>& crowded)
-      : socket_(std::move(socket)), routes_(routes),
+  Session(File socket, const TlsContext& tls, Gateway& gateway, const std::vector<Route>& routes,
+          const std::atomic<bool>& crowded)
+      : socket_(std::move(socket)),
+        routes_(routes),
         crowded_(crowded),
         thread_([this, tls, &gateway] { run(tls, gateway); }) {}
   ~Session() { hang_up(); }
@@ -82,9 +84,10 @@ class Session {
 class HttpServer::Listener {
  public:
   Listener(const ClusterFile& cluster, const HostNode& host, std::vector<Route> routes)
-      : gateway_(cluster, host), routes_(std::move(routes)), tls_({cluster.certificate_file(), cluster.key_file()}, [cluster] {
-          return load_tls_context(cluster);
-        }) {
+      : gateway_(cluster, host),
+        routes_(std::move(routes)),
+        tls_({cluster.certificate_file(), cluster.key_file()},
+             [cluster] { return load_tls_context(cluster); }) {
     listen_on(socket_, cluster.nodes.at(host.self).http_address);
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferSeconds,
                  sizeof kDeferSeconds);
@@ -113,7 +116,8 @@ class HttpServer::Listener {
   void accept() {
     try {
       if (std::optional<Socket> socket = accept_from(socket_)) {
-        sessions_.emplace_back(File(socket->release(), "a connection"), tls_.get(), gateway_, routes_, crowded_);
+        sessions_.emplace_back(File(socket->release(), "a connection"), tls_.get(), gateway_, routes_,
+                               crowded_);
       }
     } catch (const std::exception& error) {
       log("http_accept_failed", "{}", error.what());

@@ -132,8 +132,10 @@ void permit_input(const ApiCall& call, pb::InputKind kind) {
   }
   const ClusterFile cluster = call.client.cluster();
   const Roots roots(cluster.input_roots);
-  if (roots.contains(cluster.path) || roots.contains(cluster.secrets) || roots.contains(call.gateway.scratch()))
-    throw HttpError(403, "the cluster's secrets lie under an input root, so only its own token may name files");
+  if (roots.contains(cluster.path) || roots.contains(cluster.secrets) ||
+      roots.contains(call.gateway.scratch()))
+    throw HttpError(403,
+                    "the cluster's secrets lie under an input root, so only its own token may name files");
 }
 
 pb::JobView permitted(const ApiCall& call, pb::JobView job) {
@@ -218,7 +220,11 @@ std::vector<Route> job_routes() {
           {"PUT", "/v1/tables/*", replace, option_names()},
           {"POST", "/v1/tables/*/merge", merge, option_names()},
           {"GET", "/v1/jobs", list},
-          {.method = "GET", .path = "/v1/jobs/*", .serve = status, .parameters = {"wait"}, .permits_itself = true},
+          {.method = "GET",
+           .path = "/v1/jobs/*",
+           .serve = status,
+           .parameters = {"wait"},
+           .permits_itself = true},
           {.method = "GET", .path = "/v1/jobs/*/report", .serve = report, .permits_itself = true},
           {.method = "POST", .path = "/v1/jobs/*/cancel", .serve = cancel, .permits_itself = true}};
 }

@@ -33,7 +33,8 @@ unsigned status_of(const std::exception& error) {
 
 void ApiCall::permit(const std::string& table) const {
   if (!grant.covers(table))
-    throw HttpError(403, fmt::format("'{}' is not for table {}; `prefixsort token list` shows what is", grant.name, table));
+    throw HttpError(403, fmt::format("'{}' is not for table {}; `prefixsort token list` shows what is",
+                                     grant.name, table));
 }
 
 std::string ApiCall::read_text(uint64_t max_bytes) const {
@@ -80,16 +81,21 @@ void authorize(const Route& route, const ApiCall& call) {
   const Grant& grant = call.grant;
   const Right needed = route.right.value_or(route.method == "GET" ? Right::kRead : Right::kWrite);
   if (!grant.includes(needed)) {
-    throw HttpError(403, fmt::format("'{}' may only {}; send the one in the file 'token'{}", grant.name, name_of(grant.right),
-                                     needed == Right::kAll ? "" : fmt::format(", or one that may {}", name_of(needed))));
+    throw HttpError(
+        403,
+        fmt::format("'{}' may only {}; send the one in the file 'token'{}", grant.name, name_of(grant.right),
+                    needed == Right::kAll ? "" : fmt::format(", or one that may {}", name_of(needed))));
   }
   if (route.permits_itself || grant.tables.empty()) return;
-  if (!route.path.starts_with("/v1/tables/*") && !route.path.starts_with("/outback/*"))
-    throw HttpError(403, fmt::format("'{}' is only for some tables; send a token that is for all", grant.name));
+  if (!route.path.starts_with("/v1/tables/*") && !route.path.starts_with("/v1/views/*") &&
+      !route.path.starts_with("/outback/*"))
+    throw HttpError(403,
+                    fmt::format("'{}' is only for some tables; send a token that is for all", grant.name));
   call.permit(call.names[0]);
 }
 
-void route(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection, const Target& target, const Grant& grant) {
+void route(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection,
+           const Target& target, const Grant& grant) {
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
@@ -116,13 +122,15 @@ void route(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& c
 
 std::vector<Route> routes_with(std::vector<Route> more) {
   std::vector<Route> all;
-  for (const std::vector<Route>& routes : {table_routes(), cdx_routes(), job_routes(), version_routes(),
-                                 takedown_routes(), output_root_routes(), cluster_routes(), std::move(more)})
+  for (const std::vector<Route>& routes :
+       {table_routes(), cdx_routes(), job_routes(), version_routes(), takedown_routes(), output_root_routes(),
+        cluster_routes(), view_routes(), std::move(more)})
     all.insert(all.end(), routes.begin(), routes.end());
   return all;
 }
 
-void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection, const std::function<void()>& on_authorized) {
+void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection,
+                   const std::function<void()>& on_authorized) {
   try {
     const RequestHead& request = connection.read_head();
     const Target target(request.target);
@@ -130,7 +138,8 @@ void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConne
     if (request.is_read() && target.match("/healthz")) return serve_health(gateway, connection);
     // These tell why there is no quorum, but not to a token that may have been revoked.
     const std::shared_ptr<const Grant> shown = gateway.access_of(request);
-    const bool needs_lease = (shown && shown->created_unix_ms != 0) ||
+    const bool needs_lease =
+        (shown && shown->created_unix_ms != 0) ||
         (!target.match("/v1/cluster") && !target.match("/metrics") && !target.match("/metrics/node"));
     const auto is_sure = [&] { return !needs_lease || gateway.await_current_tokens(); };
     if (shown && !is_sure()) throw HttpError(503, kNoLeaseMessage);

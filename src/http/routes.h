@@ -44,6 +44,7 @@ std::vector<Route> job_routes();
 std::vector<Route> append_routes();
 std::vector<Route> table_routes();
 std::vector<Route> version_routes();
+std::vector<Route> view_routes();
 std::vector<Route> takedown_routes();
 std::vector<Route> output_root_routes();
 std::vector<Route> cdx_routes();
@@ -57,6 +58,7 @@ void serve_health(Gateway& gateway, HttpConnection& connection);
 unsigned status_of(const std::exception& error);
 
 // Reads one request and answers it. `on_authorized` is called once it has shown the token.
-void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection, const std::function<void()>& on_authorized);
+void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection,
+                   const std::function<void()>& on_authorized);
 
 }  // namespace prefixsort

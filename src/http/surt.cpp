@@ -9,7 +9,6 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "base/error.h"
 #include "http/ascii.h"
 #include "http/punycode.h"
 
@@ -199,7 +198,8 @@ std::set<std::string> prefixes_of_urls(std::string_view pattern) {
     const std::string host = key.substr(0, key.find(")/"));
     const bool is_host = (is_domain || is_prefix) && key == host + ")/";
     if (host.ends_with(':') || host.find('*') != std::string::npos || (is_domain && !is_host))
-      fail(Fault::kUsage, "'{}' is no pattern of URLs; write example.org/a, example.org/a/* or *.example.org", pattern);
+      fail(Fault::kUsage, "'{}' is no pattern of URLs; write example.org/a, example.org/a/* or *.example.org",
+           pattern);
     prefixes.insert(is_domain || is_prefix ? key : key + " ");
     if (is_host && host.find(':') == std::string::npos) prefixes.insert(host + ":");
     if (is_domain) prefixes.insert(host + ",");

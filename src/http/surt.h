@@ -12,8 +12,8 @@ namespace prefixsort {
 std::string to_surt(std::string_view url, bool folds_all = false);
 // The start of the keys of all URLs that start with this one.
 std::string to_surt_prefix(std::string_view url, bool folds_all = false);
-// The starts of the CDX lines of one URL, or of all that "example.org/a/*" or "*.example.org" stands for. A whole
-// host includes its other ports. Throws kUsage.
+// The starts of the CDX lines of one URL, or of all that "example.org/a/*" or "*.example.org" stands for. A
+// whole host includes its other ports. Throws kUsage.
 std::set<std::string> prefixes_of_urls(std::string_view pattern);
 // The key that Java indexers give to "dns:" and this host.
 std::string java_dns_key(std::string_view host);

@@ -39,7 +39,8 @@ void stream(const ApiCall& call, const Selection& selection) {
   // A HEAD ends at the first piece, so it is seldom more work than a look-up.
   const bool is_download = !is_narrow && call.connection.request().method != "HEAD";
   serve_read(call, is_download ? ReadKind::kDownload : ReadKind::kLookup, [&](ReadResponse& response) {
-    TableRead read(call.client, call.names[0], selection, response.watcher());
+    TableRead read(call.client, call.names[0], selection,
+                   {.watcher = response.watcher(), .permit = std::bind_front(&ApiCall::permit, &call)});
     response.start(read.summary(), {.content_type = "text/plain"});
     if (is_download) response.count_read(read.most_bytes());
     read.write_lines([&](std::string_view lines) { response.write(lines); });
@@ -60,8 +61,8 @@ std::vector<Route> table_routes() {
   return {{.method = "GET", .path = "/v1/tables", .serve = list, .permits_itself = true},
           {"GET", "/v1/tables/*", list_parts},
           {"DELETE", "/v1/tables/*", remove, {"if_version"}},
-          {"GET", "/v1/tables/*/parts/*", stream_part},
-          {"GET", "/v1/tables/*/keys", stream_keys, {"prefix", "from", "to", "limit"}}};
+          {"GET", "/v1/tables/*/parts/*", stream_part, {}, Right::kRead, true},
+          {"GET", "/v1/tables/*/keys", stream_keys, {"prefix", "from", "to", "limit"}, Right::kRead, true}};
 }
 
 }  // namespace prefixsort

@@ -38,9 +38,7 @@ Json take_down(const ApiCall& call, const std::string& fields) {
   return answer;
 }
 
-void add(const ApiCall& call) {
-  call.answer(take_down(call, call.read_text(kMaxJsonBytes)), 201);
-}
+void add(const ApiCall& call) { call.answer(take_down(call, call.read_text(kMaxJsonBytes)), 201); }
 
 void lift(const ApiCall& call) {
   call.refuse_fields();

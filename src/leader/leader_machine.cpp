@@ -4,6 +4,7 @@
 #include "leader/planning/base_files.h"
 #include "leader/tables/table_changes.h"
 #include "leader/tables/table_views.h"
+#include "leader/tables/views.h"
 
 namespace prefixsort {
 
@@ -223,6 +224,8 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
       });
     case pb::Request::kTakedown:
       return answer([&] { return serve_takedown(context_, request.takedown()); });
+    case pb::Request::kView:
+      return answer([&] { return serve_view(context_, request.view()); });
     case pb::Request::kReadHidden:
       return answer([&] { return context_.hidden.read(request.read_hidden(), context_.host.steady_ms()); });
     case pb::Request::kRemove:

@@ -186,9 +186,9 @@ uint64_t Records::write(const Change& change, Charge charge) {
   bool is_visible = false;
   bool replaces = false;  // nodes cache nothing of a table that is missing
   for (const auto& [key, value] : change.values_) {
-    if (!key.starts_with("table/") && !key.starts_with("takedown/")) continue;
+    if (!key.starts_with("table/") && !key.starts_with("takedown/") && !key.starts_with("view/")) continue;
     is_visible = true;
-    replaces |= key.starts_with("takedown/") || tables_.contains(key.substr(key.find('/') + 1));
+    replaces |= !key.starts_with("table/") || tables_.contains(key.substr(key.find('/') + 1));
   }
   uint64_t etcd_bytes = 0;
   bool is_begun = false;

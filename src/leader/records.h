@@ -23,6 +23,7 @@ namespace prefixsort {
 //   dataset/NAME  the id of the load, as a varint
 //   removals/0    Removals     takedown/REQUEST  Takedown
 //   piece/REQUEST/N  TakedownPiece
+//   view/HASH     View, by the checksum of its name
 //   roots/0       OutputRootList      appended/N    AppendRecord
 //
 // table/NAME is the byte 3 and a Table. Up to release 0.3.0 it was like dataset/NAME, which opens as

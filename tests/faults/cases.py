@@ -28,6 +28,7 @@ from . import (
     tiered,
     unlike,
     unsynced,
+    viewed,
     waiting,
 )
 
@@ -45,7 +46,7 @@ CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained
 CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
 SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES | unsynced.CASES
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
-SCENARIOS |= granted.CASES
+SCENARIOS |= granted.CASES | viewed.CASES
 SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES | overlapped.CASES
 CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
 SCENARIOS |= tiered.CASES

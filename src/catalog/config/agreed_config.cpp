@@ -95,11 +95,12 @@ std::shared_ptr<const ClusterFile> AgreedConfig::cluster() const {
 }
 
 void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
-  State next{.bundle = bundle,
-             .cluster = ClusterFile::parse(file_.path, bundle.cluster_file()),
-             .tokens = tokens_in(bundle, kTokenName),
-             .read_only_tokens = tokens_in(bundle, kReadOnlyTokenName),
- .grants = parse_grants(bundle.secrets().contains(kGrantsName) ? bundle.secrets().at(kGrantsName) : "")};
+  State next{
+      .bundle = bundle,
+      .cluster = ClusterFile::parse(file_.path, bundle.cluster_file()),
+      .tokens = tokens_in(bundle, kTokenName),
+      .read_only_tokens = tokens_in(bundle, kReadOnlyTokenName),
+      .grants = parse_grants(bundle.secrets().contains(kGrantsName) ? bundle.secrets().at(kGrantsName) : "")};
   if (next.tokens.empty()) fail(Fault::kMissing, "{} is missing", file_.token_file().string());
   next.cluster.secrets = secrets_;
   next.cluster.agreed = this;

@@ -21,7 +21,8 @@ constexpr int kMostAncestors = 256;
 
 // In an order in which no token that stays valid is ever missing.
 std::vector<Path> shared_secrets(const Path& folder) {
-  std::vector<Path> paths = {folder / kAuthorityName, folder / kKeyName, folder / kCertificateName, folder / kGrantsName};
+  std::vector<Path> paths = {folder / kAuthorityName, folder / kKeyName, folder / kCertificateName,
+                             folder / kGrantsName};
   for (const Path& token : {folder / kTokenName, folder / kReadOnlyTokenName})
     paths.insert(paths.end(), {token.string() + kOldEnding, token, token.string() + kNextEnding});
   return paths;
@@ -80,11 +81,13 @@ pb::ConfigBundle read_bundle(const ClusterFile& cluster, const std::string& text
   return bundle;
 }
 
-// The grants and the further tokens of a rotation that are on disk, although the record has none of that name.
+// The grants and the further tokens of a rotation that are on disk, although the record has none of that
+// name.
 std::vector<Path> find_strays(const ClusterFile& cluster, const pb::ConfigBundle& record) {
   std::vector<Path> paths = shared_secrets(cluster.secrets);
   std::erase_if(paths, [&](const Path& path) {
-    return (path.extension() != kOldEnding && path.extension() != kNextEnding && path.filename() != kGrantsName) ||
+    return (path.extension() != kOldEnding && path.extension() != kNextEnding &&
+            path.filename() != kGrantsName) ||
            record.secrets().contains(path.filename().string()) || !exists(path);
   });
   return paths;

@@ -30,7 +30,8 @@ bool Grant::covers(std::string_view table) const {
 }
 
 Json Grant::to_json() const {
-  return {{"name", name}, {"allow", name_of(right)}, {"tables", tables}, {"created_unix_ms", created_unix_ms}};
+  return {
+      {"name", name}, {"allow", name_of(right)}, {"tables", tables}, {"created_unix_ms", created_unix_ms}};
 }
 
 // A token has 256 random bits, so it needs no salt and no slow hash.
@@ -42,7 +43,8 @@ Grants parse_grants(const std::string& text) try {
   Grants grants;
   const Json all = Json::parse(text.empty() ? "{}" : text);
   for (const auto& [hash, one] : all.items())
-    grants[hash] = {one.at("name"), parse_right(one.at("allow").get<std::string>()), one.at("tables"), one.at("created_unix_ms")};
+    grants[hash] = {one.at("name"), parse_right(one.at("allow").get<std::string>()), one.at("tables"),
+                    one.at("created_unix_ms")};
   return grants;
 } catch (const Json::exception&) {
   fail(Fault::kCorrupt, "{} is damaged: copy the cluster's secrets again", kGrantsName);

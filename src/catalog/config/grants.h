@@ -24,8 +24,8 @@ struct Grant {
   nlohmann::ordered_json to_json() const;
 };
 
-// Those of `prefixsort token create`, by the hashes of their tokens. They are one of the bundle's secrets, so the
-// keepers agree on them, and the lease on secrets covers them.
+// Those of `prefixsort token create`, by the hashes of their tokens. They are one of the bundle's secrets, so
+// the keepers agree on them, and the lease on secrets covers them.
 using Grants = std::map<std::string, Grant>;
 constexpr const char* kGrantsName = "grants.json";
 

@@ -7,6 +7,7 @@
 #include "leader/jobs/counting.h"
 #include "leader/planning/base_files.h"
 #include "leader/tables/table_changes.h"
+#include "leader/tables/views.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
 
@@ -481,6 +482,8 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     return accepted(earlier);
   }
   check_name("table", spec.table());
+  if (find_view(context_.records, spec.table()))
+    fail(Fault::kTaken, "{} is a view; write to one of its tables", spec.table());
   if (spec.layout().part_bytes() == 0 && !spec.merge()) fail(Fault::kUsage, "--part-size must be above 0");
   const bool upload = context_.records.jobs().contains(job);  // of input, or of removals
   if (!upload && (request.has_upload() || !spec.removals_digest().empty()))

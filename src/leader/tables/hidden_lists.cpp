@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "leader/tables/takedowns.h"
 
 namespace prefixsort {
 namespace {
@@ -24,24 +25,17 @@ std::pair<size_t, size_t> span_within(const KeyList& list, const Bounds& bounds)
 
 uint64_t hash_of_takedowns(const Records& records, const std::string& table, const Ids& takedowns) {
   uint64_t hash = 0;
-  for (const uint64_t id : takedowns)
-    hash = checksum(std::to_string(records.takedowns(table).at(id).record.request()), hash);
+  for (const auto* takedown : find_takedowns(records, table, takedowns))
+    hash = checksum(std::to_string(takedown->record.request()), hash);
   return hash;
-}
-
-const HiddenKeys& HiddenLists::hidden_by(const std::string& table, uint64_t takedown) const {
-  const auto found = records_.takedowns(table).find(takedown);
-  if (found == records_.takedowns(table).end())
-    fail(Fault::kMissing, "table {} has no takedown {}", table, takedown);
-  return found->second.hidden;
 }
 
 pb::HiddenKeys HiddenLists::collect(const std::string& table, const Ids& takedowns,
                                     const Bounds& bounds) const {
   std::set<std::string> keys;
   std::set<std::string> prefixes;
-  for (const uint64_t id : takedowns) {
-    const HiddenKeys& hidden = hidden_by(table, id);
+  for (const auto* takedown : find_takedowns(records_, table, takedowns)) {
+    const HiddenKeys& hidden = takedown->hidden;
     for (auto [at, end] = span_within(hidden.keys, bounds); at < end; ++at) keys.insert(hidden.keys.key(at));
     for (KeyList::Cursor cursor(hidden.prefixes); cursor.next();) {
       const std::string_view prefix = cursor.entry().key;
@@ -56,8 +50,8 @@ pb::Hiding HiddenLists::offer(const std::string& table, const Ids& takedowns, co
                               const Bounds& shared_bounds) const {
   size_t count = 0;
   size_t most_bytes = 0;
-  for (const uint64_t id : takedowns) {
-    const HiddenKeys& hidden = hidden_by(table, id);
+  for (const auto* takedown : find_takedowns(records_, table, takedowns)) {
+    const HiddenKeys& hidden = takedown->hidden;
     for (const KeyList* list : {&hidden.keys, &hidden.prefixes}) {
       const auto [begin, end] = span_within(*list, bounds);
       count += end - begin;
@@ -91,11 +85,10 @@ bool HiddenLists::make_room(int64_t now_ms) {
 }
 
 void HiddenLists::check_keys_are_kept(const pb::HiddenList& list) const {
-  for (const uint64_t id : to_ids(list.takedowns())) {
-    const bool has_keys = hidden_by(list.table(), id).keys.size() > 0;
-    const pb::Takedown& record = records_.takedowns(list.table()).at(id).record;
-    if ((record.key_count() > 0 && !has_keys) || record.forgotten_prefixes() > 0)
-      fail(Fault::kConflict, "takedown {} of table {} has been lifted", id, list.table());
+  for (const auto* takedown : find_takedowns(records_, list.table(), to_ids(list.takedowns()))) {
+    const pb::Takedown& record = takedown->record;
+    if ((record.key_count() > 0 && takedown->hidden.keys.size() == 0) || record.forgotten_prefixes() > 0)
+      fail(Fault::kConflict, "takedown {} of table {} has been lifted", record.id(), record.table());
   }
   if (hash_of_takedowns(records_, list.table(), to_ids(list.takedowns())) != list.takedowns_hash())
     fail(Fault::kConflict, "the takedowns of table {} have changed, as by a restore", list.table());

@@ -33,7 +33,6 @@ class HiddenLists {
     int64_t read_ms = 0;
   };
 
-  const HiddenKeys& hidden_by(const std::string& table, uint64_t takedown) const;
   pb::HiddenKeys collect(const std::string& table, const Ids& takedowns, const Bounds& bounds) const;
   void check_keys_are_kept(const pb::HiddenList& list) const;
   bool make_room(int64_t now_ms);

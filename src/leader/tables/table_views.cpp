@@ -5,6 +5,7 @@
 #include "job/versions.h"
 #include "leader/tables/takedowns.h"
 #include "leader/tables/version_view.h"
+#include "leader/tables/views.h"
 #include "protocol/disk_refusal.h"
 
 namespace prefixsort {
@@ -149,6 +150,7 @@ pb::VersionList list_versions(LeaderContext& context, TableManager& tables, cons
 }
 
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
+  if (auto head = open_view(context.records, context.hidden, request)) return *head;
   const pb::Table::Version version = version_named(context.records, request.name());
   const uint64_t job = version.job();
   ReplicaRepairer& repairer = tables.repairer(job);

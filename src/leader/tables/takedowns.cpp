@@ -4,6 +4,7 @@
 
 #include "base/haste.h"
 #include "base/log.h"
+#include "leader/tables/views.h"
 
 namespace prefixsort {
 namespace {
@@ -11,6 +12,29 @@ namespace {
 // What a lifted takedown keeps of its prefixes, to be listed with.
 constexpr uint64_t kMostKeptBytes = 2 << 10;
 constexpr int64_t kPiecePatienceMs = 600'000;
+
+constexpr unsigned kIdBits = 32;
+
+std::vector<std::string> name_and_tables(const Records& records, const std::string& name) {
+  std::vector<std::string> names = {name};
+  if (const auto view = find_view(records, name))
+    names.insert(names.end(), view->tables().begin(), view->tables().end());
+  return names;
+}
+
+// Takedowns outlast their table, but a name that has never had one is more likely a slip.
+void check_is_known(const Records& records, const std::string& name) {
+  if (records.takedowns(name).empty() && !find_view(records, name)) records.table(name);
+}
+
+// The most that a reader holds, of the table or of a view that has it.
+uint64_t most_listed_bytes(const Records& records, const std::string& table) {
+  uint64_t bytes = listed_bytes_in_force(records, table);
+  for (const pb::ViewList all = list_views(records); const pb::View& view : all.views())
+    if (std::ranges::count(view.tables(), table) > 0)
+      bytes = std::max(bytes, listed_bytes_in_force(records, view.name()));
+  return bytes;
+}
 
 Records::Change drop_pieces(const Records& records, uint64_t request) {
   const std::string kind = Records::piece_kind(request);
@@ -30,8 +54,7 @@ void step_towards(Records& records, const std::string& table, uint64_t request,
                   const std::function<void()>& step) {
   if (records.has("takedown", request)) return;
   try {
-    // They outlast their table, but a name that has never had one is more likely a slip.
-    if (records.takedowns(table).empty()) records.table(table);
+    check_is_known(records, table);
     step();
   } catch (const Error&) {
     if (const Records::Change change = drop_pieces(records, request); records.sound() && !change.empty())
@@ -40,18 +63,11 @@ void step_towards(Records& records, const std::string& table, uint64_t request,
   }
 }
 
-uint64_t listed_bytes_in_force(const Records& records, const std::string& table) {
-  uint64_t bytes = 0;
-  for (const uint64_t id : takedowns_in_force(records, table))
-    bytes += records.takedowns(table).at(id).listed_bytes;
-  return bytes;
-}
-
 // Of `listed_bytes`, the leader holds `held_bytes` already.
 void check_fits(LeaderContext& context, const std::string& table, uint64_t listed_bytes,
                 uint64_t held_bytes) {
   context.memory.check((3 * listed_bytes) - held_bytes);
-  check_hidden_bytes(listed_bytes + listed_bytes_in_force(context.records, table),
+  check_hidden_bytes(listed_bytes + most_listed_bytes(context.records, table),
                      context.host.cluster->memory_bytes);
 }
 
@@ -135,7 +151,7 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
     step_towards(context.records, table, request.add().request(),
                  [&] { add(context, table, request.add()); });
   if (request.has_lift()) lift(context, table, request.lift());
-  if (context.records.takedowns(table).empty()) context.records.table(table);  // throws if there is none
+  check_is_known(context.records, table);
   pb::TakedownList list;
   for (const auto& [id, takedown] : context.records.takedowns(table)) {
     pb::Takedown& listed = *list.add_takedowns() = takedown.record;
@@ -176,16 +192,39 @@ void PieceSweeper::sweep(Records& records, int64_t now_ms) {
 uint64_t least_memory_for_takedowns(const Records& records) {
   uint64_t most_bytes = 0;
   for (const auto& [table, takedowns] : records.takedowns_by_table())
-    most_bytes = std::max(most_bytes, listed_bytes_in_force(records, table));
+    most_bytes = std::max(most_bytes, most_listed_bytes(records, table));
   return kMemoryPerHiddenByte * most_bytes;
 }
 
 Ids takedowns_in_force(const Records& records, const std::string& table) {
   Ids ids;
-  for (const auto& [id, takedown] : records.takedowns(table)) {
-    if (takedown.record.lifted_unix_ms() == 0) ids.push_back(id);
+  for (uint64_t position = 0; const std::string& name : name_and_tables(records, table)) {
+    for (const auto& [id, takedown] : records.takedowns(name))
+      if (takedown.record.lifted_unix_ms() == 0) ids.push_back((position << kIdBits) + id);
+    ++position;
   }
   return ids;
+}
+
+std::vector<const Records::Takedown*> find_takedowns(const Records& records, const std::string& table,
+                                                     const Ids& ids) {
+  const std::vector<std::string> names = name_and_tables(records, table);
+  std::vector<const Records::Takedown*> found;
+  for (const uint64_t id : ids) {
+    const Records::Takedowns& own =
+        records.takedowns(id >> kIdBits < names.size() ? names[id >> kIdBits] : "");
+    const auto one = own.find(static_cast<uint32_t>(id));
+    if (one == own.end()) fail(Fault::kConflict, "the takedowns of {} have changed, as by a restore", table);
+    found.push_back(&one->second);
+  }
+  return found;
+}
+
+uint64_t listed_bytes_in_force(const Records& records, const std::string& table) {
+  uint64_t bytes = 0;
+  for (const auto* one : find_takedowns(records, table, takedowns_in_force(records, table)))
+    bytes += one->listed_bytes;
+  return bytes;
 }
 
 Ids takedowns_since(const Records& records, const pb::JobRecord& job) {

@@ -29,7 +29,12 @@ class PieceSweeper {
 // With which a node would have accepted those that are in force.
 uint64_t least_memory_for_takedowns(const Records& records);
 
+// A view has its tables' too, with the table's position, counted from 1, in the upper half of each id.
 Ids takedowns_in_force(const Records& records, const std::string& table);
+// Those with such ids. Throws kConflict if one is not there, as after a view was replaced.
+std::vector<const Records::Takedown*> find_takedowns(const Records& records, const std::string& table,
+                                                     const Ids& ids);
+uint64_t listed_bytes_in_force(const Records& records, const std::string& table);
 // Those whose keys the job's version may still hold.
 Ids takedowns_since(const Records& records, const pb::JobRecord& job);
 // 0 for none.

@@ -43,12 +43,14 @@ Ids begin(const SharedDraft& draft, const pb::ExportStep& step) {
 void write(ClusterClient& client, const SharedDraft& draft, const pb::ExportStep& step,
            const std::function<void()>& check) {
   const pb::ExportStep::Part& part = step.part();
-  OpenTable table(client, part.table());
+  TableSet tables(client, part.table(), part.tables());
+  const Bounds bounds = Bounds::of_message(part.bounds());
   Slices slices;
   for (const pb::ExportStep::Span& span : part.spans())
     slices.push_back({slices.size(), span.begin(), span.end()});
   PartWriter writer(draft, format_of(step), part_name(step, part.number()));
-  const Totals totals = write_part(table, slices, writer, [&](uint64_t) { check(); });
+  const Totals totals =
+      write_part(tables, {slices, {bounds.from, bounds.to}}, writer, [&](uint64_t) { check(); });
   write_whole(draft.create_note(receipt_name(step, part.number())), to_message(totals).SerializeAsString());
   log("exported", "part {} of {}", part.number(), step.target());
 }
@@ -120,6 +122,8 @@ pb::IdSet Exporter::run(const Roots& roots, const pb::ExportStep& step, const st
   const std::shared_ptr<void> slot = takes_slot(step) ? workers_.take_slot(check) : nullptr;
   uint64_t text_bytes = step.publish().totals().bytes();
   for (const pb::RangeView& range : step.part().table().ranges()) text_bytes += range.totals().bytes();
+  for (const pb::TableView& table : step.part().tables())
+    for (const pb::RangeView& range : table.ranges()) text_bytes += range.totals().bytes();
   const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()), roots,
                                        {node_.store.scratch(), text_bytes});
   if (step.has_begin()) return to_id_set(begin(*draft, step));

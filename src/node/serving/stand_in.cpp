@@ -1,6 +1,7 @@
 #include "node/serving/stand_in.h"
 
 #include "leader/tables/version_view.h"
+#include "leader/tables/views.h"
 #include "protocol/calls.h"
 #include "protocol/segment_names.h"
 
@@ -132,8 +133,9 @@ std::string StandIn::answer(const pb::Request& request) {
   if (request.has_open_group())
     return view_of(request.open_group().job()).group(request.open_group().number()).SerializeAsString();
   const pb::OpenTable& open = request.open_table();
-  const pb::Table::Version version = version_named(loaded.records, open.name());
   const auto make = [&] {
+    if (auto head = open_view(loaded.records, loaded.hidden, open)) return *head;
+    const pb::Table::Version version = version_named(loaded.records, open.name());
     return view_of(version.job()).open(open, version.number(), loaded.records, loaded.hidden);
   };
   return (open.has_held_outline() ? loaded.outlines.get(open, snapshot_.stamp, steady_ms(), make) : make())
