@@ -265,7 +265,7 @@ paths:
   /v1/tables/{table}/takedowns:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
-      summary: The table's takedowns, oldest first, and lifted ones too. The read-only token gets a 403
+      summary: The table's takedowns, oldest first, and lifted ones too. It takes the right to write
       responses:
         "200":
           description: The takedowns
@@ -284,9 +284,10 @@ paths:
           application/json:
             schema:
               type: object
-              description: At most 256 KiB, with at least one prefix or key
+              description: At most 256 KiB, with at least one URL, prefix or key
               additionalProperties: false
               properties:
+                urls: {type: array, items: {type: string}, description: As `takedown add --url`}
                 prefixes: {type: array, items: {type: string, minLength: 1}}
                 keys: {type: array, items: {type: string}}
                 reason: {type: string, maxLength: 1000}
@@ -305,6 +306,56 @@ paths:
         "200":
           description: The takedown, afterwards
           content: {application/json: {schema: {$ref: "#/components/schemas/Takedown"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/views:
+    get:
+      summary: The views. Their keys and captures are read under /v1/tables
+      responses:
+        "200":
+          description: The views
+          content: {application/json: {schema: {type: object, required: [views], properties: {views: {type: array, items: {$ref: "#/components/schemas/View"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/views/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Make a view. 409 if the name is a table's, or a view's with other tables
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/View"}}}}
+      responses:
+        "201":
+          description: The view
+          content: {application/json: {schema: {$ref: "#/components/schemas/View"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a view, but not its tables
+      responses:
+        "200":
+          description: It is gone
+          content: {application/json: {schema: {type: object, required: [removed]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      summary: The tokens that have one right. Only the cluster's own token may manage them
+      responses:
+        "200":
+          description: The tokens
+          content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Make a token. 409 if the name is taken
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+      responses:
+        "201":
+          description: The token
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Revoke a token
+      responses:
+        "200":
+          description: Every node refuses it
+          content: {application/json: {schema: {type: object, required: [revoked]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/output-roots:
     get:
@@ -381,7 +432,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The file `token` in the cluster's secrets folder. For any GET but that of takedowns, `read-only-token` will do
+      description: The file `token` in the cluster's secrets folder, or a token with the right that the request needs
   parameters:
     job: {name: job, in: path, required: true, schema: {$ref: "#/components/schemas/JobId"}}
     table:
@@ -432,6 +483,22 @@ components:
         forgotten_prefixes: {type: integer, description: How many more it had; a lifted one keeps only its first 2 KiB}
         keys: {type: integer, description: How many whole keys it names}
         reason: {type: string}
+        hidden_keys: {type: [integer, "null"], description: "Only in the answer to `urls`: the stored keys under its prefixes, if they could be counted"}
+    View:
+      type: object
+      required: [tables]
+      properties:
+        name: {type: string, readOnly: true}
+        tables: {type: array, items: {type: string}, minItems: 1, maxItems: 32}
+    Token:
+      type: object
+      required: [allow]
+      properties:
+        name: {type: string, maxLength: 100}
+        allow: {enum: [read, append, write]}
+        tables: {type: array, items: {type: string}, description: "For all tables: left out of a request, and empty in an answer"}
+        created_unix_ms: {type: integer, readOnly: true}
+        token: {type: string, readOnly: true, description: Only when it is made}
     OutputRoot:
       type: object
       required: [root, identity, recorded_unix_ms]

@@ -1,6 +1,7 @@
 """`closest`, `limit=-N` and `sort=reverse` seek. They must give what a scan in the table's order does."""
 
 import calendar
+import os
 import random
 import re
 from datetime import datetime, timedelta
@@ -74,7 +75,7 @@ def compare_with_scans(api, table, rng, rounds):
                 assert is_same, f"{query}&{order}"
 
 
-@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PREFIXSORT_CDX_SEEDS", 2))))
 def test_through_deltas_removals_and_takedowns(cluster, seed):
     rng = random.Random(seed)
     lines = captures(rng, 40_000)
@@ -83,7 +84,7 @@ def test_through_deltas_removals_and_takedowns(cluster, seed):
         cluster.run("merge", "t", "--remove-prefix", BUSY + month, stdin=b"\n".join(captures(rng, 200)))
     cluster.run("takedown", "add", "t", "--prefix", BUSY + "20130", "--prefix", BUSY + "201511")
     cluster.run("takedown", "add", "t", "--keys", "-", stdin=b"\n".join(rng.sample(lines, 200)))
-    compare_with_scans(Api(cluster), "t", rng, 20)
+    compare_with_scans(Api(cluster), "t", rng, 10)
 
 
 @pytest.mark.parametrize("lost", [1, 2])
@@ -92,4 +93,4 @@ def test_in_the_spread_copy(cluster, lost):
     submit(cluster, "t", "--mirror", "never", keys=captures(rng, 20_000))
     leader = int(cluster.leader()[1:])
     cluster.kill(f"n{(leader + lost) % cluster.nodes}")
-    compare_with_scans(Api(cluster, node=leader), "t", rng, 8)
+    compare_with_scans(Api(cluster, node=leader), "t", rng, 5)

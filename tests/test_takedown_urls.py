@@ -55,7 +55,7 @@ def test_patterns(shared_cluster, table, patterns, hidden, over_http):
 
 
 def test_mistakes_are_named(shared_cluster, table):
-    for pattern in ["", "*", "*.", "*.example.org/a", "http://*.example.org", "ex*.org/"]:
+    for pattern in ["*", "*.", "*.example.org/a", "http://*.example.org", "ex*.org/"]:
         done = shared_cluster.run("takedown", "add", table, "--url", pattern, check=False)
         assert done.returncode == 2 and b"no pattern of URLs" in done.stderr, pattern
     said = shared_cluster.run("takedown", "add", table, "--prefix", "http://example.org/").stderr

@@ -75,13 +75,14 @@ def test_a_token_for_some_tables_learns_nothing_of_the_others(shared_cluster):
 def test_a_writer_cannot_have_a_job_read_the_secrets(cluster):
     api = holder_of(create(cluster, "--allow", "write"), cluster)
     job = {"table": "t", "shared": str(cluster.folder / "secrets" / "token")}
+    cluster.run("cluster", "up", "--dir", cluster.folder, "--input-root", cluster.folder.parent)
+    cluster.run("cluster", "sync")
     assert "input root" in api.call("POST", "/v1/jobs", job, status=403)["error"]
-    (inputs := cluster.folder.parent / "inputs").mkdir()
-    (inputs / "keys").write_bytes(b"a\n")
-    cluster.run("cluster", "up", "--dir", cluster.folder, "--input-root", inputs)
+    (cluster.inputs / "keys").write_bytes(b"a\n")
+    cluster.up()
     cluster.run("cluster", "sync")
     assert api.run_job("POST", "/v1/jobs", job)["state"] == "failed"
-    assert api.run_job("POST", "/v1/jobs", job | {"shared": str(inputs / "keys")})["state"] == "committed"
+    assert api.run_job("POST", "/v1/jobs", job | {"shared": str(cluster.inputs / "keys")})["state"] == "committed"
 
 
 @pytest.mark.parametrize("is_local", [True, False])
