@@ -148,7 +148,7 @@ std::vector<KeyBounds> cut_view(TableSet& view, uint64_t count, size_t threads) 
   Crew().share(samples.size(), threads, [&](size_t at) {
     samples[at].key = samples[at].seeker->key_at(samples[at].span.range, samples[at].span.begin);
   });
-  std::ranges::stable_sort(samples, {}, &Sample::key);
+  std::ranges::sort(samples, {}, &Sample::key);
   std::vector<KeyBounds> parts(1);
   auto sample = samples.begin();
   for (uint64_t bytes = 0; parts.size() < count;) {

@@ -43,9 +43,11 @@ TEST(BoundsOfRing, HoldEveryTimestampOfTheRing) {
 
 TEST(BoundsOfRing, AreTightAroundRealTimes) {
   const auto all = bounds_of_ring("u ", {unix_ms_of("20140615123030"), 0, 5'000});
-  ASSERT_EQ(all.size(), 1U);
-  EXPECT_EQ(all[0].from, "u 20140615123025");
-  EXPECT_EQ(all[0].to, "u 20140615123036");
+  ASSERT_EQ(all.size(), 2U);
+  EXPECT_EQ(all[0].from, "u 2014061512302");  // which stands for its last second
+  EXPECT_EQ(all[0].to, "u 20140615123020");
+  EXPECT_EQ(all[1].from, "u 20140615123025");
+  EXPECT_EQ(all[1].to, "u 20140615123036");
 }
 
 }  // namespace
