@@ -33,14 +33,15 @@ class Archive:
     def run(self, *words: object, stdin: str = "") -> str:
         env = os.environ | {"PREFIXSORT_CLUSTER": str(self.folder / "cluster.json")}
         command = [str(word) for word in (self.binary, *words)]
-        return subprocess.run(command, env=env, input=stdin, text=True, capture_output=True, check=True).stdout
+        return subprocess.check_output(command, env=env, input=stdin, text=True, stderr=subprocess.DEVNULL)
 
     def capture(self, count: int) -> str:
         seconds = set(self.dice.sample(range(START_S, END_S), count)) - self.shown.keys()
         for second in seconds:
             status, digest = self.dice.choice([200, 200, 301]), self.dice.randbytes(16).hex().upper()
             place = f"{self.dice.randrange(9999)} {self.dice.randrange(10**9)} crawl-{second >> 16}.warc.gz"
-            self.shown[second] = f"{URL}{stamp(second)} http://example.org/ text/html {status} {digest} - - {place}\n"
+            fields = f"http://example.org/ text/html {status} {digest} - - {place}"
+            self.shown[second] = f"{URL}{stamp(second)} {fields}\n"
         return "".join(self.shown[second] for second in seconds)
 
     def leave_out(self, start: str) -> str:

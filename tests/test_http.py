@@ -107,10 +107,10 @@ def test_the_read_only_token_allows_only_gets_and_not_of_takedowns(api, shared_c
     reader = {"Authorization": f"Bearer {token}"}
     job = api.get("/v1/tables/http")["job"]
     for path, operations in SPECIFICATION["paths"].items():
-        target = path.format(table="http", job=job, part=0, takedown=1)
+        target = path.format(table="http", job=job, part=0, takedown=1, name="x")
         target += "?url=example.org" * path.endswith("/cdx")
         for method in set(operations) - {"parameters"}:
-            allowed = method == "get" and "takedowns" not in path
+            allowed = method == "get" and "takedowns" not in path and "tokens" not in path
             api.call(method.upper(), target, None, reader, 200 if allowed else 403)
     assert api.get("/v1/tables/http/keys", headers=reader) == as_lines(KEYS)
 

@@ -45,7 +45,8 @@ def table(shared_cluster, request):
 @pytest.mark.parametrize("over_http", [False, True])
 def test_patterns(shared_cluster, table, patterns, hidden, over_http):
     if over_http:
-        added = Api(shared_cluster).call("POST", f"/v1/tables/{table}/takedowns", {"urls": patterns}, status=201)
+        path = f"/v1/tables/{table}/takedowns"
+        added = Api(shared_cluster).call("POST", path, {"urls": patterns}, status=201)
         assert added["hidden_keys"] == len(hidden)
     else:
         done = shared_cluster.run("takedown", "add", table, *(f"--url={pattern}" for pattern in patterns))

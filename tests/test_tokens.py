@@ -29,7 +29,8 @@ def test_each_right_allows_only_its_requests(shared_cluster, right, is_limited):
     own, other = (f"{name}-{right}-{is_limited}" for name in ("own", "other"))
     for table in own, other:
         submit(shared_cluster, table, keys=[b"a"])
-    api = holder_of(create(shared_cluster, "--allow", right, *["--table", own] * is_limited), shared_cluster, 1)
+    token = create(shared_cluster, "--allow", right, *["--table", own] * is_limited)
+    api = holder_of(token, shared_cluster, 1)
 
     def check(needed, method, path, body=None, is_covered=True):
         response = api.open(method, path, json.dumps(body) if isinstance(body, dict) else body)
@@ -82,7 +83,8 @@ def test_a_writer_cannot_have_a_job_read_the_secrets(cluster):
     cluster.up()
     cluster.run("cluster", "sync")
     assert api.run_job("POST", "/v1/jobs", job)["state"] == "failed"
-    assert api.run_job("POST", "/v1/jobs", job | {"shared": str(cluster.inputs / "keys")})["state"] == "committed"
+    job["shared"] = str(cluster.inputs / "keys")
+    assert api.run_job("POST", "/v1/jobs", job)["state"] == "committed"
 
 
 @pytest.mark.parametrize("is_local", [True, False])
@@ -129,5 +131,5 @@ def test_mistakes(shared_cluster):
     for fields in [*wrong, {"name": "a/b"}]:
         api.call("POST", "/v1/tokens", {"allow": "read"} | fields, status=400)
     api.call("DELETE", "/v1/tokens/absent", status=404)
-    assert shared_cluster.run("token", "create", "--allow", "read", "--table", "", check=False).returncode == 2
+    assert shared_cluster.run("token", "create", "--allow=read", "--table", "", check=False).returncode == 2
     assert shared_cluster.run("token", "revoke", "absent", check=False).returncode == 1

@@ -76,7 +76,10 @@ def revoked_during(fault: Fault, at_leader: bool) -> Scenario:
         def await_verdicts() -> None:
             client.await_everyone()
             wanted = [(node, *pair) for node in bed.nodes for pair in [(kept, 200), (revoked, 401)]]
-            await_true(lambda: all(ask(bed, n, READ, token)[0] == status for n, token, status in wanted), "them")
+            await_true(
+                lambda: all(ask(bed, node, READ, token)[0] == status for node, token, status in wanted),
+                "all nodes to allow the one token and refuse the other",
+            )
 
         client.submit("t", ("url", 1, 100_000), "shared", "--mirror", "before-commit")
         kept, revoked = create(bed, "kept"), create(bed, "revoked")

@@ -1,4 +1,4 @@
-"""A view shows each key once while keys move between its tables, obeys takedowns, and is as durable as a commit."""
+"""A view shows each key once while keys move between its tables, obeys takedowns, and is durable."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -42,7 +42,8 @@ def keys_move_during(fault: Fault) -> Scenario:
             while not ended.wait(0.001):
                 for query, wanted in ANSWERS.items():
                     status, body = ask(bed, node, f"/v1/tables/v/{query}")
-                    expect(status in (0, 503) or body == as_text(wanted), f"{query} gave {status} {body[:200]!r}")
+                    is_right = status in (0, 503) or body == as_text(wanted)
+                    expect(is_right, f"{query} gave {status} {body[:200]!r}")
                     answered += status == 200
             return answered
 
@@ -70,5 +71,6 @@ def keys_move_during(fault: Fault) -> Scenario:
 
 
 CASES: dict[str, Scenario] = {
-    f"view_leader_{fault.__name__}": keys_move_during(fault) for fault in (kill_machine, pause_machine, cut_off)
+    f"view_leader_{fault.__name__}": keys_move_during(fault)
+    for fault in (kill_machine, pause_machine, cut_off)
 }
