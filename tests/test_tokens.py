@@ -128,7 +128,8 @@ def test_mistakes(shared_cluster):
     api.call("POST", "/v1/tokens", {"allow": "read", "name": "twice"}, status=201)
     api.call("POST", "/v1/tokens", {"allow": "read", "name": "twice"}, status=409)
     wrong: list[dict[str, object]] = [{"allow": "all"}, {"tables": []}, {"table": "t"}, {"tables": ["t@1"]}]
-    for fields in [*wrong, {"name": "a/b"}]:
+    wrong.append({"name": "a/b"})
+    for fields in wrong:
         api.call("POST", "/v1/tokens", {"allow": "read"} | fields, status=400)
     api.call("DELETE", "/v1/tokens/absent", status=404)
     assert shared_cluster.run("token", "create", "--allow=read", "--table", "", check=False).returncode == 2

@@ -8,6 +8,7 @@ import random
 from collections import Counter
 
 import pytest
+from cases.rig.processes import peak_mib
 from http_client import Api
 from sorted_keys import submit
 from test_cdx import search
@@ -32,7 +33,7 @@ def make_view(cluster, *options):
     cluster.run("takedown", "add", "b", "--keys", "-", stdin=text(listed))
     for name, prefix in zip("dv", prefixes):
         cluster.run("takedown", "add", name, "--prefix", prefix.decode())
-    union = functools.reduce(operator.or_, map(Counter, tables.values()))
+    union = functools.reduce(operator.or_, [Counter(keys) for keys in tables.values()])
     return sorted(key for key in union.elements() if key not in listed and not key.startswith(prefixes))
 
 
@@ -68,13 +69,14 @@ def test_exports(make_cluster, tmp_path):
     (root := tmp_path / "out").mkdir()
     cluster = make_cluster(options=["--output-root", root])
     keys = make_view(cluster)
-    for number, options in enumerate([[], ["--parts", 1], ["--parts", 5], ["--parts", 300]]):
-        for shared in [], ["--shared"]:
-            folder = root / f"{number}-{len(shared)}"
-            cluster.run("export", "v", folder, "--format", "zipnum", *options, *shared)
+    for count in [0, 1, 5, 300]:
+        for shared in [False, True]:
+            folder = root / f"{count}-{shared}"
+            options = [f"--parts={count}"] * (count > 0) + ["--shared"] * shared
+            cluster.run("export", "v", folder, "--format", "zipnum", *options)
             parts = [gzip.decompress(path.read_bytes()) for path in sorted(folder.glob("*.gz"))]
             assert b"".join(parts) == text(keys)
-            assert not options or len(parts) == options[1]
+            assert count in (0, len(parts))
             assert len(parts) != 5 or max(map(len, parts)) < len(text(keys)) / 3
 
 
@@ -154,3 +156,20 @@ def test_names_and_mistakes(cluster):
     api.call("DELETE", "/v1/views/v")
     submit(cluster, "v", keys=[b"x"])
     assert api.get("/v1/tables/v/keys?prefix=x") == b"x\n"
+
+
+@pytest.mark.parametrize("tables, key_bytes", [(32, 100), (32, 1 << 20), (2, 1 << 20)])
+def test_the_smallest_node_reads_within_its_memory_or_refuses(make_cluster, tables, key_bytes):
+    cluster, rng = make_cluster(memory="64M"), random.Random(1)
+    keys = []
+    for table in range(tables):
+        own = [rng.randbytes(key_bytes // 2).hex().encode() for _ in range((2 << 20) // key_bytes)]
+        submit(cluster, f"t{table}", keys=own)
+        keys += own
+    cluster.run("view", "create", "v", *(f"t{table}" for table in range(tables)))
+    assert cluster.run("cat", "v").stdout == text(sorted(keys))
+    cluster.restart("n0")
+    response = Api(cluster).open("GET", "/v1/tables/v/keys")
+    body = response.read()
+    assert body == text(sorted(keys)) if tables * key_bytes < 4 << 20 else b"memory" in body[:200]
+    assert peak_mib(cluster.pid("n0")) <= 64

@@ -32,7 +32,7 @@ BlockStream::BlockStream(OpenTable& table, ReadOptions options)
       batch_bytes_(kFirstBatchBytes) {
   if (ended_) return;
   place_ = {bounds().from, bounds().from.empty() ? std::optional<uint64_t>(0) : std::nullopt};
-  request();
+  if (may_fetch_ahead()) request();
 }
 
 void BlockStream::request() {
@@ -73,7 +73,7 @@ bool BlockStream::next(Batch& batch) {
   ended_ = slice_ == options_.slices.size() || batch.reaches_bound;
   // A batch that a long key has swollen takes the room of the next one too.
   const bool has_room = batch.page.size() < size_t{2} * most_batch_bytes();
-  if (!ended_ && !spread_ && has_room) request();
+  if (!std::exchange(is_look_up_, false) && !ended_ && !spread_ && has_room && may_fetch_ahead()) request();
   return true;
 }
 

@@ -44,6 +44,11 @@ class BlockStream {
 
   OrdinalSpan& slice() { return options_.slices[slice_]; }
   uint32_t most_batch_bytes() const { return table_.client().read_budget().batch_bytes / options_.sharers; }
+  // Any reply may have one of the longest keys.
+  bool may_fetch_ahead() const {
+    return std::cmp_less_equal((options_.sharers - 1) * kMaxKeyBytes,
+                               table_.client().read_budget().merge_bytes.load());
+  }
   void request();
   bool poll_segments(int64_t wait_ms);
   void accept(std::string reply);
@@ -54,7 +59,8 @@ class BlockStream {
   OpenTable& table_;
   ReadOptions options_;
   bool ended_;
-  size_t slice_ = 0;  // whose `begin` moves on as it is fetched
+  bool is_look_up_ = bounds().to.has_value();  // so its first batch may be all that is wanted
+  size_t slice_ = 0;                           // whose `begin` moves on as it is fetched
   Place place_;
   Batch batch_;
   uint32_t batch_bytes_;

@@ -27,7 +27,8 @@ class MergeShare {
     const auto wanted_bytes = static_cast<int64_t>(bytes);
     int64_t free_bytes = budget_.merge_bytes;
     do {
-      if (free_bytes < wanted_bytes) fail(Fault::kFailed, "no memory is left to merge the spread copy");
+      if (free_bytes < wanted_bytes)
+        fail(Fault::kFailed, "no memory is left to merge these keys; try again, or use `prefixsort cat`");
     } while (!budget_.merge_bytes.compare_exchange_weak(free_bytes, free_bytes - wanted_bytes));
     taken_bytes_ += wanted_bytes;
   }

@@ -16,6 +16,7 @@ class BatchCursor {
   bool next();
   const Entry& entry() const { return entry_; }  // it carries no LCP
 
+  size_t page_bytes() const { return batch_.page.size(); }
   size_t range() const { return batch_.slice.range; }
   Totals take_totals() { return std::exchange(totals_, {}); }  // since the last call, hidden keys included
   const Totals& hidden() const { return hidden_; }             // what it has left out so far
@@ -59,6 +60,8 @@ class TableCursor {
   bool next() { return batch_.next() || next_batch(); }
   const Entry& entry() const { return batch_.entry(); }
   const Totals& hidden() const { return batch_.hidden(); }
+  // A key is held as sent, unpacked and put together.
+  size_t held_bytes() const { return batch_.page_bytes() + (2 * entry().key.size()); }
   const Totals& stored() const { return check_.totals(); }  // once it has ended; with the hidden keys
 
  private:

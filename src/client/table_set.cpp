@@ -78,7 +78,8 @@ std::optional<std::string> TableSet::step(const std::string& key, int64_t keys) 
   return nearest;
 }
 
-TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds) : at_entry_(set.members_.size()) {
+TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds)
+    : memory_(set.head().client().read_budget()), at_entry_(set.members_.size()) {
   // Only the ranges within the opened bounds are known, so those need no search.
   const KeyBounds narrower{bounds.from == set.opened_.from ? "" : bounds.from,
                            bounds.to == set.opened_.to ? std::nullopt : bounds.to};
@@ -87,6 +88,7 @@ TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds) : at_entry_(set
                                               .bounds = bounds,
                                               .as_stored = set.is_view(),
                                               .sharers = static_cast<uint32_t>(at_entry_)});
+    all_.back().paid_bytes = set.is_view() ? 4 * kMaxKeyBytes / at_entry_ : SIZE_MAX;
   }
   left_ = pointers_to(all_);
   if (set.is_view()) hidden_.emplace(set.head().taken_down(), bounds.from);
@@ -94,9 +96,15 @@ TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds) : at_entry_(set
 
 bool TableSet::Cursor::next() {
   do {
-    while (at_entry_ > 0)
-      if (!left_[--at_entry_]->next()) left_.erase(left_.begin() + static_cast<ptrdiff_t>(at_entry_));
-    for (TableCursor*& one : left_) {
+    while (at_entry_ > 0) {
+      Source& one = *left_[--at_entry_];
+      if (!one.next()) {
+        std::erase(left_, &one);
+      } else if (const size_t bytes = one.held_bytes(); bytes > one.paid_bytes) {
+        memory_.take(bytes - std::exchange(one.paid_bytes, bytes));
+      }
+    }
+    for (Source*& one : left_) {
       const Entry& entry = one->entry();
       const int order = at_entry_ == 0 ? -1 : entry.key.compare(entry_.key);
       if (order > 0) continue;

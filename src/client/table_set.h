@@ -50,8 +50,14 @@ class TableSet {
     Totals stored() const;
 
    private:
-    std::list<TableCursor> all_;
-    std::vector<TableCursor*> left_;  // that have not ended; those at the entry come first
+    struct Source : TableCursor {
+      using TableCursor::TableCursor;
+      size_t paid_bytes = 0;
+    };
+
+    MergeShare memory_;  // for long keys, beyond the memory of one read
+    std::list<Source> all_;
+    std::vector<Source*> left_;  // that have not ended; those at the entry come first
     size_t at_entry_ = 0;
     std::optional<HiddenKeyMatcher> hidden_;
     Entry entry_;

@@ -39,6 +39,8 @@ Appended append_body(const ApiCall& call, AppendRequest request,
   return appended;
 }
 
-std::vector<Route> append_routes() { return {{"POST", "/v1/tables/*/append", append, {"request_id"}, Right::kAppend}}; }
+std::vector<Route> append_routes() {
+  return {{"POST", "/v1/tables/*/append", append, {"request_id"}, Right::kAppend}};
+}
 
 }  // namespace prefixsort
