@@ -148,6 +148,14 @@ double NodeHealth::range_ms(NodeId node, uint64_t weight) const {
   return std::max(real(weight), real(finished_weight_) / real(finished_ranges_) / 2) * ms_per_weight(node);
 }
 
+// An owner shows no progress until a range ends, so ranges that began together all seem late just before they
+// do. A close race therefore waits until ranges have stopped ending.
+bool NodeHealth::is_worth_racing(double left_ms, double race_ms) const {
+  constexpr double kLeastGainMs = 1000;
+  const bool ranges_keep_ending = real(job_.now_ms() - finished_ms_) < race_ms / 4;
+  return left_ms >= kLeastGainMs + (ranges_keep_ending ? kSlowFactor * race_ms : race_ms);
+}
+
 int64_t NodeHealth::calm_periods(NodeId node) const {
   const std::optional<int64_t>& strained_ms = owners_[node].strained_ms;
   return strained_ms ? (job_.now_ms() - *strained_ms) / overdue_limit_ms(owners_.size()) : INT64_MAX;

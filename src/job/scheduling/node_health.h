@@ -33,6 +33,8 @@ class NodeHealth {
   double range_ms(NodeId node, uint64_t weight) const;
   // From start to finish, with the waits for origins and for its owner's other ranges.
   double usual_attempt_ms() const { return attempts_ms_ / static_cast<double>(finished_ranges_); }
+  // Whether a range that seems to need `left_ms` would end sooner by a racer that needs `race_ms`.
+  bool is_worth_racing(double left_ms, double race_ms) const;
 
   // Whether a node with `load` ranges may have one more.
   bool may_own(NodeId node, unsigned load) const;

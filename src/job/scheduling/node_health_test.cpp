@@ -152,5 +152,21 @@ TEST_F(Health, TheLongerANodeStallsTheLongerItIsLikelyToNeed) {
   EXPECT_NEAR(health_.busy_for_ms(1, 20), 10'200, 1);
 }
 
+TEST_F(Health, RangesThatBeganTogetherAreRacedOnlyOnceTheyStopEnding) {
+  const auto races_last = [&] {
+    return health_.is_worth_racing(health_.busy_for_ms(kNodes - 1, 10), health_.range_ms(0, 10));
+  };
+  pass_ms(0);
+  for (NodeId node = 0; node < kNodes; ++node) health_.note_start(node, 10);
+  pass_ms(15'000);
+  for (NodeId node = 0; node + 1 < kNodes; ++node) {
+    finish(node, 10);
+    pass_ms(1000);
+    EXPECT_FALSE(races_last()) << node;
+  }
+  pass_ms(5000);
+  EXPECT_TRUE(races_last());
+}
+
 }  // namespace
 }  // namespace prefixsort

@@ -33,7 +33,6 @@ std::vector<std::pair<double, uint32_t>> Scheduler::last_ranges() const {
 
 // The range that would end last is raced, for as long as an idle node would finish it sooner.
 void Scheduler::race(const SourceSet& source_set) {
-  constexpr double kLeastGainMs = 1000;
   next_race_ms_ = job_.now_ms() + survey_ms(load_.size());
   if (!health_.measured()) return;
   std::vector<NodeId> racers = owners(job_.range_slots);
@@ -51,7 +50,7 @@ void Scheduler::race(const SourceSet& source_set) {
     // shows no progress until all of its bundle has ended.
     const double race_ms =
         std::max(health_.range_ms(*racer, range.weight), range.updates ? 2 * health_.usual_attempt_ms() : 0);
-    if (left_ms < kLeastGainMs + race_ms) return;
+    if (!health_.is_worth_racing(left_ms, race_ms)) return;
     if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
       continue;
     ++range.races;
