@@ -54,7 +54,9 @@ constexpr size_t kMostSpareEnds = 64;
 // A call costs the same CPU whatever it carries, so packets are sized by what is left of them.
 size_t unpacked_bytes(size_t packet_bytes, Codec codec, const TextModel* model) {
   if (model == nullptr || codec == Codec::kNone) return packet_bytes;
-  const size_t bytes = packet_bytes * kWantedThousandths / std::max<uint64_t>(model->usual_thousandths(), 1);
+  // The small packets of small nodes nearly fill a piece.
+  const size_t wanted = std::max<size_t>(packet_bytes * kWantedThousandths, longest_piece_bytes(0) * 850);
+  const size_t bytes = wanted / std::max<uint64_t>(model->usual_thousandths(), 1);
   return std::max(packet_bytes, std::min({bytes, 4 * packet_bytes, kMaxPacketBytes / 2}));
 }
 
