@@ -149,11 +149,13 @@ double NodeHealth::range_ms(NodeId node, uint64_t weight) const {
 }
 
 // An owner shows no progress until a range ends, so ranges that began together all seem late just before they
-// do. A close race therefore waits until ranges have stopped ending.
+// do. A close race therefore waits until few owners are left, or ranges have stopped ending.
 bool NodeHealth::is_worth_racing(double left_ms, double race_ms) const {
   constexpr double kLeastGainMs = 1000;
-  const bool ranges_keep_ending = real(job_.now_ms() - finished_ms_) < race_ms / 4;
-  return left_ms >= kLeastGainMs + (ranges_keep_ending ? kSlowFactor * race_ms : race_ms);
+  constexpr ptrdiff_t kFewOwners = 4;
+  const bool is_one_of_many =
+      std::ranges::count_if(owners_, &Owner::open_weight) > kFewOwners && real(job_.now_ms() - finished_ms_) < race_ms / 4;
+  return left_ms >= kLeastGainMs + (is_one_of_many ? kSlowFactor * race_ms : race_ms);
 }
 
 int64_t NodeHealth::calm_periods(NodeId node) const {

@@ -158,8 +158,8 @@ TEST_F(Health, RangesThatBeganTogetherAreRacedOnlyOnceTheyStopEnding) {
   };
   pass_ms(0);
   for (NodeId node = 0; node < kNodes; ++node) health_.note_start(node, 10);
-  pass_ms(15'000);
-  for (NodeId node = 0; node + 1 < kNodes; ++node) {
+  for (NodeId node = 0; node < kNodes / 2; ++node) {
+    pass_ms(node < 4 ? 1000 : 15'000);
     finish(node, 10);
     pass_ms(1000);
     EXPECT_FALSE(races_last()) << node;
