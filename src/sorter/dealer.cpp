@@ -19,6 +19,10 @@ class Dealer {
       : tree_(tree), buckets_(buckets), dealing_(dealing), ends_(buckets.size()), lanes_(buckets.size()) {
     for (size_t at = 0; at < buckets.size(); ++at) ends_[at].proven_bytes = buckets[at].shared_bytes + 1;
   }
+  Dealer(Dealer&&) = delete;
+  ~Dealer() {
+    for (char* const page : spare_pages_) dealing_.pool.give_back(page);
+  }
 
   void add(const Chunk& chunk, const SpillFiles& files) {
     run_fastest<add_lines>(*this, chunk.lines().data(), chunk.keys());
@@ -86,7 +90,9 @@ class Dealer {
     }
     for (End& end = ends_[number]; !line.empty();) {
       if (end.room_bytes == 0) {
-        end.at = lanes_[number].pages.emplace_back(dealing_.pool.take());
+        if (spare_pages_.empty()) spare_pages_ = dealing_.pool.take();
+        end.at = lanes_[number].pages.emplace_back(spare_pages_.back());
+        spare_pages_.pop_back();
         end.room_bytes = PagePool::kPageBytes;
         ++pages_;
       }
@@ -111,7 +117,8 @@ class Dealer {
   const Dealing& dealing_;
   std::vector<End> ends_;
   std::vector<Lane> lanes_;
-  uint64_t pages_ = 0;
+  uint64_t pages_ = 0;  // of the lanes
+  std::vector<char*> spare_pages_;
 };
 
 // The first lines stand for the rest if the input is shuffled. If it is in order, only the sample does.

@@ -16,20 +16,24 @@ std::string_view page_of(const HeldLines& lines, size_t number) {
 
 }  // namespace
 
-char* PagePool::take() {
+// Each thread clears huge pages of its own. If they shared them, all would wait while one is cleared.
+std::vector<char*> PagePool::take() {
+  constexpr ptrdiff_t kFreePages = 16;
   std::unique_lock lock(mutex_);
-  if (!free_.empty()) {
-    char* const page = free_.back();
-    free_.pop_back();
-    return page;
-  }
-  const uint64_t offset = std::exchange(touched_bytes_, touched_bytes_ + kPageBytes);
-  invariant(touched_bytes_ <= memory_.size(), "lines are spilled before their pages run out");
+  std::vector<char*> pages(free_.end() - std::min(kFreePages, std::ssize(free_)), free_.end());
+  free_.resize(free_.size() - pages.size());
+  if (!pages.empty()) return pages;
+  const uint64_t from = touched_bytes_;
+  const uint64_t bytes =
+      std::min(memory_.size() - from, kHugePageBytes - (reinterpret_cast<uintptr_t>(memory_.data() + from) %
+                                                        kHugePageBytes / kPageBytes * kPageBytes));
+  invariant(bytes >= kPageBytes, "lines are spilled before their pages run out");
+  touched_bytes_ += bytes / kPageBytes * kPageBytes;
   lock.unlock();
-  // One ahead, or all threads would fault on the same huge page, and each clear one.
-  if (offset % kHugePageBytes == kHugePageBytes / 4)
-    memory_.populate(kHugePageBytes, offset + (kHugePageBytes * 3 / 4));
-  return memory_.data() + offset;
+  memory_.populate(bytes, from);
+  for (size_t page = bytes / kPageBytes; page-- > 0;)
+    pages.push_back(memory_.data() + from + (page * kPageBytes));
+  return pages;
 }
 
 void PagePool::give_back(char* page) {

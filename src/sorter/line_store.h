@@ -20,7 +20,7 @@ class PagePool {
 
   explicit PagePool(uint64_t most_bytes) : memory_(most_bytes) {}
 
-  char* take();
+  std::vector<char*> take();  // at least one
   void give_back(char* page);
   uint64_t used_bytes();
   // Frees the memory of a pool whose pages have all been given back.

@@ -109,9 +109,7 @@ class RunPacker::BucketPacker {
     }
   }
 
-  void write_held() {
-    for (const Block& block : std::exchange(held_, {})) run_.write(block);
-  }
+  std::vector<Block> take_held() { return std::exchange(held_, {}); }
 
  private:
   void enter_range(std::string_view key) {
@@ -128,7 +126,8 @@ class RunPacker::BucketPacker {
     block.packed.text_bytes = block.sums.text_bytes;
     block.packed.longest_key_bytes = block.sums.longest_key_bytes;
     held_.push_back(std::move(block));
-    if (run_.turn_ == bucket_.number) write_held();
+    if (run_.turn_ != bucket_.number) return;
+    for (const Block& held : take_held()) run_.write(held);
   }
 
   RunPacker& run_;
@@ -157,15 +156,26 @@ Codec RunPacker::general_codec() const {
   return options_.plan->packing.fast_network ? Codec::kLight : Codec::kSmall;
 }
 
+RunPacker::~RunPacker() = default;
+
 void RunPacker::add(SortedBucket& bucket) {
   BucketPacker packer(*this, bucket);
   model_->codes().tails ? run_fastest<BucketPacker::pack<true>>(packer)
                         : run_fastest<BucketPacker::pack<false>>(packer);
   std::unique_lock lock(mutex_);
-  turn_passed_.wait(lock, [&] { return turn_ == bucket.number || is_given_up_; });
+  turn_passed_.wait(lock, [&] {
+    return turn_ == bucket.number || parked_bytes_ < 2 * options_.read_bytes || is_given_up_;
+  });
   if (is_given_up_) fail(Fault::kCancelled, "the sort has failed on another thread");
-  packer.write_held();
-  ++turn_;
+  for (const Block& block : parked_[bucket.number] = packer.take_held())
+    parked_bytes_ += block.packed.stored.size();
+  if (turn_ != bucket.number) return;
+  for (; const auto next = parked_.extract(turn_.load()); ++turn_) {
+    lock.unlock();
+    for (const Block& block : next.mapped()) write(block);
+    lock.lock();
+    for (const Block& block : next.mapped()) parked_bytes_ -= block.packed.stored.size();
+  }
   turn_passed_.notify_all();
 }
 

@@ -54,8 +54,10 @@ class RunPacker {
     std::function<void(std::string_view, uint64_t)> note_block;
   };
   RunPacker(const Path& path, Options options, SliceTable& table);
+  RunPacker(RunPacker&&) = delete;
+  ~RunPacker();
 
-  // Threads may call this at once. Each returns when all buckets before its own are written too.
+  // Threads may call this at once. A bucket that is ready before its turn is left for the thread before it.
   void add(SortedBucket& bucket);
   // Makes those that wait for their turn throw.
   void give_up();
@@ -80,8 +82,10 @@ class RunPacker {
 
   std::mutex mutex_;
   std::condition_variable turn_passed_;
-  std::atomic<size_t> turn_ = 0;  // the bucket that may write, and use all that follows
+  std::atomic<size_t> turn_ = 0;  // the bucket that may write, and use `file_` and all after it
   bool is_given_up_ = false;
+  std::map<size_t, std::vector<Block>> parked_;  // by bucket
+  size_t parked_bytes_ = 0;
 
   KeyFileWriter file_;
   const std::shared_ptr<const File> readable_;

@@ -153,8 +153,8 @@ double NodeHealth::range_ms(NodeId node, uint64_t weight) const {
 bool NodeHealth::is_worth_racing(double left_ms, double race_ms) const {
   constexpr double kLeastGainMs = 1000;
   constexpr ptrdiff_t kFewOwners = 4;
-  const bool is_one_of_many =
-      std::ranges::count_if(owners_, &Owner::open_weight) > kFewOwners && real(job_.now_ms() - finished_ms_) < race_ms / 4;
+  const bool is_one_of_many = std::ranges::count_if(owners_, &Owner::open_weight) > kFewOwners &&
+                              real(job_.now_ms() - finished_ms_) < race_ms / 4;
   return left_ms >= kLeastGainMs + (is_one_of_many ? kSlowFactor * race_ms : race_ms);
 }
 
