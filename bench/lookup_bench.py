@@ -113,8 +113,8 @@ class Bench:
 
         alone, beside = [night() for _ in range(3)], []
         with ThreadPoolExecutor() as pool:
-            loading = pool.submit(self.load, title, "", seconds=1.5 * sum(alone), **settings)
-            time.sleep(2)  # while it reads the lines
+            loading = pool.submit(self.load, title, "", seconds=3 + 1.5 * sum(alone), **settings)
+            time.sleep(4)  # while it reads the lines, and connects
             while not loading.done():
                 beside.append(night())
             loading.result()

@@ -1,9 +1,9 @@
 #include "format/block_index.h"
 
 #include <list>
-#include <map>
 #include <mutex>
 #include <ranges>
+#include <unordered_map>
 
 #include "format/block.h"
 #include "format/record_file.h"
@@ -30,8 +30,9 @@ class PageCache {
 
   Page find(Name name, bool is_exclusive) {
     const std::lock_guard lock(mutex_);
-    const auto found = places_.find(name);
-    if (found == places_.end()) return nullptr;
+    const Places& places = places_[name.first];
+    const auto found = places.find(name.second);
+    if (found == places.end()) return nullptr;
     pages_.splice(pages_.begin(), pages_, found->second);
     return is_exclusive ? std::move(found->second->page) : found->second->page;
   }
@@ -39,17 +40,26 @@ class PageCache {
   void add(Name name, const Page& page, size_t bytes) {
     constexpr size_t kOverheadBytes = 256;
     const std::lock_guard lock(mutex_);
-    const auto [place, is_new] = places_.try_emplace(name);
-    if (is_new)
-      bytes_ += (place->second = pages_.insert(pages_.begin(), {name, bytes + kOverheadBytes}))->bytes;
+    const auto [place, is_new] = places_[name.first].try_emplace(name.second);
+    if (is_new) {
+      place->second = pages_.insert(pages_.begin(), {name, bytes + kOverheadBytes});
+      bytes_ += place->second->bytes;
+    }
     place->second->page = page;
-    while (bytes_ > most_index_cache_bytes) drop(places_.find(pages_.back().name));
+    for (; bytes_ > most_index_cache_bytes; pages_.pop_back()) {
+      bytes_ -= pages_.back().bytes;
+      places_[pages_.back().name.first].erase(pages_.back().name.second);
+    }
   }
 
   void forget(const BlockIndex* index) {
     const std::lock_guard lock(mutex_);
-    for (auto at = places_.lower_bound({index, 0}); at != places_.end() && at->first.first == index;)
-      drop(at++);
+    const auto places = places_.extract(index);
+    if (!places) return;
+    for (const auto& [offset, place] : places.mapped()) {
+      bytes_ -= place->bytes;
+      pages_.erase(place);
+    }
   }
 
  private:
@@ -59,17 +69,11 @@ class PageCache {
     Page page;
   };
   using Pages = std::list<Cached>;
-  using Places = std::map<Name, Pages::iterator>;
-
-  void drop(Places::iterator place) {
-    bytes_ -= place->second->bytes;
-    pages_.erase(place->second);
-    places_.erase(place);
-  }
+  using Places = std::unordered_map<uint64_t, Pages::iterator>;
 
   std::mutex mutex_;
   Pages pages_;
-  Places places_;
+  std::unordered_map<const BlockIndex*, Places> places_;
   size_t bytes_ = 0;
 };
 

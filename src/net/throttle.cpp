@@ -1,12 +1,14 @@
 #include "net/throttle.h"
 
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/clock.h"
+#include "net/short_queues.h"
 
 namespace prefixsort {
 namespace {
@@ -18,6 +20,18 @@ uint64_t bytes_under_way(int socket) {
   int bytes = 0;
   ::ioctl(socket, SIOCOUTQ, &bytes);
   return static_cast<uint64_t>(bytes);
+}
+
+uint64_t segment_bytes(int socket) {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
+  return static_cast<uint64_t>(bytes);
+}
+
+// Crumbs of room would each cost a packet's headers.
+uint64_t room_in(uint64_t window_bytes, uint64_t used_bytes) {
+  return used_bytes + Throttle::kSmallBytes < window_bytes ? window_bytes - used_bytes : 0;
 }
 
 }  // namespace
@@ -45,9 +59,25 @@ void SendWindow::note(uint64_t acknowledged_bytes, uint64_t waiting_bytes, int64
   period_ = {};
 }
 
+void ShortWindow::note(uint64_t acknowledged_bytes, uint64_t queued_bytes, int64_t passed_ms) {
+  constexpr int64_t kQueueMs = 2;
+  // A link that has nearly run dry shows only that it can take more.
+  const uint64_t aim_bytes =
+      queued_bytes < bytes() / 4
+          ? 2 * acknowledged_bytes
+          : acknowledged_bytes * (kQueueMs + (2 * round_trip_ms_)) / std::max<int64_t>(passed_ms, 1);
+  bytes_ = ((7 * bytes()) + aim_bytes) / 8;
+}
+
+void ShortWindow::note_connection(int64_t round_trip_ms, uint64_t segment_bytes) {
+  round_trip_ms_ = std::min(round_trip_ms_, round_trip_ms);
+  segment_bytes_ = std::max(segment_bytes_, segment_bytes);
+}
+
 size_t Throttle::room(int socket) const {
   const auto found = flights_.find(socket);
-  return found != flights_.end() && found->second.stuck ? 0 : room_;
+  if (found != flights_.end() && found->second.stuck) return 0;
+  return short_ ? std::min(room_, short_->piece_bytes()) : room_;
 }
 
 void Throttle::note_written(int socket, size_t bytes, int64_t round_trip_ms) {
@@ -56,6 +86,7 @@ void Throttle::note_written(int socket, size_t bytes, int64_t round_trip_ms) {
     window_.note(0, 0, now_ms - looked_ms_, INT64_MAX);
     moved_ms_ = looked_ms_ = now_ms;
   }
+  if (short_ && !flights_.contains(socket)) short_->note_connection(round_trip_ms, segment_bytes(socket));
   Flight& flight = flights_.try_emplace(socket, Flight{round_trip_ms, now_ms, now_ms, bytes}).first->second;
   flight.bytes += bytes;
   flight.written_ms = now_ms;
@@ -82,7 +113,7 @@ bool Throttle::is_unused() const {
 
 // While a full window keeps moving it looks often, so that a fast link never runs dry.
 void Throttle::plan_look() {
-  const bool full = room_ == 0 && !waiting_.empty();
+  const bool full = (room_ == 0 || short_) && !waiting_.empty();
   const int64_t gap_ms =
       full ? std::clamp<int64_t>((looked_ms_ - moved_ms_) / 2, 1, kLookEveryMs) : kLookEveryMs;
   if (looked_ms_ + gap_ms >= next_look_ms_) return;
@@ -97,12 +128,13 @@ void Throttle::plan_look() {
 
 void Throttle::look() {
   const int64_t now_ms = steady_ms();
-  const uint64_t moving_bytes = follow_flights(now_ms);
+  short_ = carries_jobs_ && ShortQueues::are_wanted() ? std::optional(short_.value_or(ShortWindow()))
+                                                      : std::nullopt;
+  follow_flights(now_ms);
   looked_ms_ = now_ms;
   next_look_ms_ = INT64_MAX;
-  // Crumbs of room would each cost a packet's headers.
-  room_ = moving_bytes + kSmallBytes < window_.bytes() ? window_.bytes() - moving_bytes : 0;
-  for (size_t left = waiting_.size(); left > 0 && room_ > 0; --left) {
+  size_t turns = waiting_.size() * (short_ ? ShortWindow::kPieces : 1);
+  for (; turns > 0 && room_ > 0 && !waiting_.empty(); --turns) {
     const std::function<void()> resume = std::move(waiting_.front());
     waiting_.pop_front();
     resume();
@@ -112,10 +144,11 @@ void Throttle::look() {
 
 // A peer that is cut off, paused or slow must not hold up the others. It gets no more for now, and its bytes
 // take no room. Bytes that later ones have overtaken do not wait for this link, so they say nothing about it.
-uint64_t Throttle::follow_flights(int64_t now_ms) {
+void Throttle::follow_flights(int64_t now_ms) {
   uint64_t acknowledged_bytes = 0;
   uint64_t waiting_bytes = 0;
   uint64_t moving_bytes = 0;
+  uint64_t queued_bytes = 0;
   int64_t round_trip_ms = INT64_MAX;
   for (auto& [socket, flight] : flights_) {
     const uint64_t before = std::exchange(flight.bytes, bytes_under_way(socket));
@@ -134,10 +167,18 @@ uint64_t Throttle::follow_flights(int64_t now_ms) {
     acknowledged_bytes += arrived_bytes;
     waiting_bytes += flight.bytes;
     moving_bytes += flight.stuck ? 0 : flight.bytes;
+    // Bytes that stand still wait for a resend, or for a peer that is paused.
+    if (short_ && flight.bytes > short_->segment_bytes() &&
+        now_ms - flight.moved_ms <= kLookEveryMs + (2 * flight.round_trip_ms))
+      queued_bytes += flight.bytes;
   }
   std::erase_if(flights_, [](const auto& entry) { return entry.second.bytes == 0; });
   window_.note(acknowledged_bytes, waiting_bytes, now_ms - looked_ms_, round_trip_ms);
-  return moving_bytes;
+  room_ = room_in(window_.bytes(), moving_bytes);
+  if (!short_) return;
+  if (!waiting_.empty() || queued_bytes >= short_->bytes() / 4)
+    short_->note(acknowledged_bytes, queued_bytes, now_ms - looked_ms_);
+  room_ = std::min(room_, room_in(short_->bytes(), queued_bytes));
 }
 
 Throttle& Throttles::of(const ClientHost& host) {

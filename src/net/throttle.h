@@ -35,6 +35,28 @@ class SendWindow {
   } period_;
 };
 
+// The same, while look-ups share the links (short_queues.h): what the link delivers in 2 ms and two round
+// trips. It follows each look, so a fast link is full again within some tens of them.
+class ShortWindow {
+ public:
+  // For a look at which writers were waiting for this window.
+  void note(uint64_t acknowledged_bytes, uint64_t queued_bytes, int64_t passed_ms);
+  void note_connection(int64_t round_trip_ms, uint64_t segment_bytes);
+  uint64_t bytes() const { return std::max({bytes_, kLeastBytes, 4 * segment_bytes_}); }
+  // Small pieces to several peers in turn also keep the queues short that lie in front of those.
+  uint64_t piece_bytes() const { return bytes() / kPieces; }
+  // A peer may delay its acknowledgement of so much.
+  uint64_t segment_bytes() const { return segment_bytes_; }
+
+  static constexpr uint64_t kPieces = 3;
+
+ private:
+  static constexpr uint64_t kLeastBytes = 16 << 10;
+  uint64_t bytes_ = 0;
+  uint64_t segment_bytes_ = 0;
+  int64_t round_trip_ms_ = SendWindow::kQueueMs;  // the shortest
+};
+
 // Holds large writes back while the SendWindow is full. The kernel does not announce acknowledgements, so
 // this looks at the sockets that have bytes under way. It runs on the network's thread.
 class Throttle {
@@ -42,7 +64,8 @@ class Throttle {
   // Writes of up to a packet pass uncounted.
   static constexpr size_t kSmallBytes = 1400;
 
-  explicit Throttle(boost::asio::io_context& io) : timer_(io) {}
+  explicit Throttle(boost::asio::io_context& io, bool carries_jobs = true)
+      : carries_jobs_(carries_jobs), timer_(io) {}
 
   // How much the socket may be given now.
   size_t room(int socket) const;
@@ -68,8 +91,10 @@ class Throttle {
 
   void plan_look();
   void look();
-  uint64_t follow_flights(int64_t now_ms);
+  void follow_flights(int64_t now_ms);
 
+  bool carries_jobs_;
+  std::optional<ShortWindow> short_;
   SendWindow window_;
   uint64_t room_ = window_.bytes();
   std::unordered_map<int, Flight> flights_;  // by socket

@@ -22,6 +22,19 @@ void send_for(int64_t duration_ms, SendWindow& window, uint64_t link_bytes_per_m
   }
 }
 
+TEST(ShortWindow, FillsAnyLinkAndQueuesLittle) {
+  for (const uint64_t bytes_per_ms : {12'500, 125'000, 1'250'000}) {
+    ShortWindow window;
+    window.note_connection(0, 1448);
+    for (int look = 0; look < 100; ++look) {
+      const uint64_t moved_bytes = std::min(window.bytes(), bytes_per_ms);
+      window.note(moved_bytes, window.bytes() - moved_bytes, 1);
+    }
+    EXPECT_GT(window.bytes(), bytes_per_ms * 3 / 2);
+    EXPECT_LE(window.bytes(), bytes_per_ms * 2);
+  }
+}
+
 TEST(SendWindow, FollowsTheLinkUpAndDown) {
   SendWindow window;
   for (const uint64_t bytes_per_ms : {125, 12'500, 1'250'000, 125}) {
