@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import signal
+import statistics
 import sys
 import tempfile
 import threading
@@ -138,26 +139,47 @@ def _sort(cluster: LocalCluster, shards: Path, kill_machine: bool) -> Figures:
     }
 
 
+def _merge(cluster: LocalCluster, shards: Path) -> Figures:
+    report = cluster.folder / "report.json"
+    start = time.monotonic()
+    run(cluster.command("merge", TABLE, "--shared", shards / "*", "--report", report))
+    figures: Figures = {"command_seconds": round(time.monotonic() - start, 2)}
+    told = json.loads(report.read_text())
+    leader = cluster.ask("cluster", "status", "--json")["leader"]
+    for name in ("messages", "cpu_seconds"):
+        by_node = {node["name"]: node[name] for node in told["per_node"]}
+        figures |= {f"leader_{name}": by_node[leader], f"median_{name}": statistics.median(by_node.values())}
+    return {"seconds": told["seconds"]} | figures
+
+
 def _measure(options: argparse.Namespace, nodes: int, work: Path) -> Figures:
     shards = options.input or work / "input"
+    generate: Command = [options.binary, "gen", options.kind, "--shards", str(nodes)]
     if not options.input:
-        size = str(nodes * options.node_mb * 1_000_000)
-        run([options.binary, "gen", options.kind, "--size", size, "--shards", str(nodes), "--dir", shards])
+        run([*generate, f"--size={nodes * options.node_mb * 1_000_000}", "--dir", shards])
     files = sorted(shards.iterdir())
-    expected = add_up(summarize([["cat", *files[at::16]] for at in range(min(16, len(files)))]))
+    given = summarize([["cat", *files[at::16]] for at in range(min(16, len(files)))])
 
     cluster = LocalCluster(options.binary, work / "cluster")
     machines = max(4, nodes // options.machine_nodes)
     shape = ["--nodes", str(nodes), "--machines", str(machines), "--memory", options.memory, "--threads", "1"]
+    (work / "added").mkdir()
+    shape += ["--input-root", work / "added"]
     start = time.monotonic()
     try:
         run(cluster.command("cluster", "up", "--dir", cluster.folder, "--input-root", shards, *shape))
         figures: Figures = {"nodes": nodes, "machines": machines, "ready_seconds": time.monotonic() - start}
         figures |= _sort(cluster, shards, options.kill_machine)
-        parts = range(figures["parts"])
+        for night, percent in enumerate(options.merges, 2):
+            added = work / "added" / str(night)
+            size = round(figures["input_bytes"] * percent / 100)
+            run([*generate, f"--size={size}", f"--seed={night}", "--dir", added])
+            given += summarize([["cat", *added.iterdir()]])
+            figures[f"night_{night}"] = _merge(cluster, added)
+        parts = range(len(cluster.ask("ls", TABLE, "--json")["parts"]))
         readers = [cluster.command("cat", TABLE, "--part", str(part)) for part in parts]
         start = time.monotonic()
-        check_parts(readers, expected, options.readers)
+        check_parts(readers, add_up(given), options.readers)
         figures["read_seconds"] = time.monotonic() - start
     finally:
         run(cluster.command("cluster", "down"))
@@ -178,6 +200,7 @@ def _parse_options() -> argparse.Namespace:
     add("--node-mb", type=int, default=10, help="and how much for each node (%(default)s)")
     add("--input", type=lambda text: Path(text).resolve(), metavar="DIR", help="plain-text files instead")
     add("--kill-machine", action="store_true", help="kill one machine's nodes halfway through the exchange")
+    add("--merges", type=float, nargs="+", default=[], metavar="PERCENT", help="then add so much, in turn")
     add("--readers", type=int, default=READERS, help="parts that are read back at once (%(default)s)")
     add("--binary", type=Path, default=BUILD / "prefixsort")
     add("--disk", default=tempfile.gettempdir(), metavar="DIR", help="/dev/shm is memory-backed")

@@ -1,8 +1,11 @@
 // Runs the real leader on simulated nodes through a first, a rewritten and an appended night, and prints what
 // leading costs. The nodes' speeds are assumed, not measured. See simulation/strain.h for STRAIN. With
-// `faults`, a node is lost for good in the first night, and the leader changes three times.
+// `faults`, a node is lost for good in the first night, and the leader changes three times. With `archive`,
+// nodes have 8 cores and 10 Gbit/s, and the later nights are 30 merges of 0.3% and three of a few keys, with
+// 30 versions kept.
 //
-//   simulate_scale [NODES = 10000] [GB_A_NODE = 30] [MEMORY_MIB = 3072] [STRAIN = busy | bad | none] [faults]
+//   simulate_scale [NODES = 10000] [GB_A_NODE = 30] [MEMORY_MIB = 3072] [STRAIN = busy | bad | none]
+//                  [faults | archive]
 
 #include <cmath>
 #include <ctime>
@@ -76,7 +79,30 @@ class ScaleRun {
                                   const JobMachine& machine) { note_verdict(record, machine); },
                   .running = [this](bool leaders, const auto& work) { return measure(leaders, work); }}) {}
 
-  void run(const Strain& strain, bool faults) {
+  void run_archive(const Strain& strain) {
+    constexpr uint32_t kVersions = 30;
+    constexpr double kNightShare = 0.003;
+    link_bytes_per_ms_ *= 100;
+    cores_ = 8;
+    spec_.set_keep(kVersions);
+    assemble(strain);
+    submit(1, 1);
+    phase("first night", [&] { return committed_; });
+    phase("mirror", [&] { return is_mirrored(); });
+    spec_.set_merge(true);
+    for (uint64_t job = 2; job <= kVersions + 4; ++job) {
+      rest("clearing away");
+      const bool is_tiny = job > kVersions + 1;
+      submit(job, 4 * kUpdateSpeedup, kNightShare, is_tiny);
+      phase(is_tiny ? "a few keys" : fmt::format("night {}", job), [&] { return committed_; });
+      fmt::print(
+          "  its plan and manifest take {} bytes\n",
+          cluster_.records().stored_bytes("plan", job) + cluster_.records().stored_bytes("manifest", job));
+    }
+    fmt::print("{} ranges\n", cluster_.leader()->tables().repairer(job_).items());
+  }
+
+  void assemble(const Strain& strain) {
     fmt::print(kColumns, "phase", "simulated s", "own CPU s", "calls", "calls/s", "connections",
                "% of slow core", "losses");
     fmt::print(kPeakColumns, "longest step ms", "peak MiB", "counted MiB");
@@ -84,6 +110,10 @@ class ScaleRun {
     cluster_.elect(0);
     scrape();
     phase("assemble", [&] { return cluster_.leader()->context().registry.assembled(); });
+  }
+
+  void run(const Strain& strain, bool faults) {
+    assemble(strain);
     submit(1, 1);
     phase("first night: sort and plan", [&] { return share_done() >= 0; });
     if (faults) {
@@ -137,29 +167,32 @@ class ScaleRun {
   }
 
   // A node's ranges share its link, and so do its copies.
-  void submit(uint64_t job, double speedup, double added_share = 0) {
+  void submit(uint64_t job, double speedup, double added_share = 0, bool is_tiny = false) {
     const uint64_t bytes = nodes_.size() * node_bytes_;
     const double range_bytes = static_cast<double>(bytes) / static_cast<double>(sizing_.ranges);
     const double share = added_share > 0 ? added_share : 1;
     const auto whole = [](double ms) { return static_cast<int64_t>(ms); };
     nodes_.set_costs(
-        {.split_ms = whole(share * static_cast<double>(node_bytes_) / kSplitsPerNode / kSortBytesPerMs),
-         .range_ms = whole(slots_ * range_bytes * kWireShare / kLinkBytesPerMs * 8 / 9 / speedup),
+        {.split_ms =
+             whole(share * static_cast<double>(node_bytes_) / kSplitsPerNode / kSortBytesPerMs / cores_),
+         .range_ms = whole(slots_ * range_bytes * kWireShare / link_bytes_per_ms_ * 8 / 9 / speedup),
          .protect_ms = whole(range_bytes / kSortBytesPerMs),
-         .copy_ms = whole(3 * range_bytes * kSegmentShare / kLinkBytesPerMs)});
+         .copy_ms = whole(3 * range_bytes * kSegmentShare / link_bytes_per_ms_)});
     Buckets keys;
     const uint64_t buckets = sizing_.sampling.max_keys();
     const auto bucket_bytes =
         static_cast<uint64_t>(share * static_cast<double>(bytes) / static_cast<double>(buckets));
-    for (uint64_t bucket = 0; bucket < buckets; ++bucket)
-      keys[bucket] = {bucket_bytes / kKeyBytes, bucket_bytes, job};
-    if (added_share == 0) files_.clear();
+    for (uint64_t bucket = 0; bucket < buckets; bucket += is_tiny ? job + (buckets / 100) : 1)
+      keys[bucket] =
+          is_tiny ? Totals{1, kKeyBytes, job} : Totals{bucket_bytes / kKeyBytes, bucket_bytes, job};
+    if (is_tiny) nodes_.set_costs({.range_ms = 10});
+    if (added_share == 0 || spec_.merge()) files_.clear();
     files_.push_back(std::move(keys));
     nodes_.set_input(job, {files_, kSplitsPerNode * nodes_.size(), 1.0 / 3});
     job_ = job;
     committed_ = false;
     submitted_ = read();
-    cluster_.submit(job, spec_of(pb::INPUT_SHARED), [=, this](const Reply& reply) {
+    cluster_.submit(job, spec_, [=, this](const Reply& reply) {
       if (reply.error) throw Error(*reply.error);
       watch(job);
     });
@@ -250,6 +283,9 @@ class ScaleRun {
   }
 
   uint64_t node_bytes_;
+  double cores_ = 1;
+  double link_bytes_per_ms_ = kLinkBytesPerMs;
+  pb::JobSpec spec_ = spec_of(pb::INPUT_SHARED);
   Sizing sizing_;
   unsigned slots_;
   Timeline time_{1};
@@ -273,9 +309,11 @@ int main(int count, char** words) {
     const auto number = [&](int at, uint64_t usual) { return count > at ? std::stoull(words[at]) : usual; };
     const std::map<std::string, prefixsort::Strain> strains = {
         {"none", {}}, {"busy", prefixsort::kBusyNight}, {"bad", prefixsort::kBadNight}};
-    prefixsort::ScaleRun(static_cast<uint32_t>(number(1, 10'000)), number(2, 30) * 1'000'000'000,
-                         number(3, 3072) << 20)
-        .run(strains.at(count > 4 ? words[4] : "busy"), count > 5);
+    prefixsort::ScaleRun run(static_cast<uint32_t>(number(1, 10'000)), number(2, 30) * 1'000'000'000,
+                             number(3, 3072) << 20);
+    const prefixsort::Strain& strain = strains.at(count > 4 ? words[4] : "busy");
+    count > 5 && std::string_view(words[5]) == "archive" ? run.run_archive(strain)
+                                                         : run.run(strain, count > 5);
   } catch (const std::exception& error) {
     fmt::print(stderr, "simulate_scale: {}\n", error.what());
     return 1;

@@ -107,7 +107,7 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
 
 std::vector<PlacedFile> list_files(uint64_t job, const JobFiles& files) {
   std::vector<PlacedFile> all;
-  all.reserve(files.sources.size() + files.chunks.size() + files.attempts.size());
+  all.reserve(files.sources.size() + (2 * (files.chunks.size() + files.attempts.size())));
   for (const auto& [id, metadata] : files.sources)
     all.push_back({origin_of(id), file_name(job, pb::KIND_SOURCE, id)});
   for (const auto& [id, holders] : files.chunks) {

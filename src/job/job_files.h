@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/ids.h"
@@ -31,7 +32,7 @@ struct JobFiles {
   void abridge();
 
   std::map<uint64_t, pb::SourceMetadata> sources;
-  std::map<uint64_t, Attempt> attempts;
+  std::unordered_map<uint64_t, Attempt> attempts;
   std::map<uint64_t, std::vector<NodeId>> chunks;
   std::map<uint32_t, Ids> attempts_of_range;
   std::set<std::pair<NodeId, uint64_t>> damaged;

@@ -11,8 +11,8 @@ constexpr int64_t kPauseMs = 1000;
 
 }  // namespace
 
-bool CopyChecks::require(NodeId node, const pb::FileName& name) {
-  const Copy copy(node, to_key(name));
+bool CopyChecks::require(NodeId node, const FileKey& file) {
+  const Copy copy(node, file);
   const auto passed = passed_.find(copy);
   if (passed != passed_.end() && passed->second >= world_.nodes[node].admitted_version) return true;
   if (due_.insert(copy).second) queues_[node].waiting.push_back(copy.second);
@@ -35,7 +35,7 @@ void CopyChecks::start(std::vector<NodeCommand>& commands, Counter counter) {
       news_ms_ = news_ms_.value_or(world_.now_ms);
       for (const FileKey& file : files) {
         due_.erase({node, file});
-        if (!outcome.error) note_sound(node, to_name(file), began);
+        if (!outcome.error) passed_[{node, file}] = began;
       }
       // Those that are still listed will be required again.
       if (outcome.error && outcome.error->fault() != Fault::kCorrupt)

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <map>
-#include <set>
 
 #include "job/job_files.h"
 #include "job/world.h"
@@ -17,7 +18,8 @@ class CopyChecks {
   explicit CopyChecks(const World& world, bool by_age = false) : world_(world), by_age_(by_age) {}
 
   // Whether the copy has passed. If not, its check is due.
-  bool require(NodeId node, const pb::FileName& name);
+  bool require(NodeId node, const FileKey& file);
+  bool require(NodeId node, const pb::FileName& name) { return require(node, to_key(name)); }
   // For a copy that other work, begun at this version of the world, has read in full.
   void note_sound(NodeId node, const pb::FileName& name, uint64_t world_version);
   // Adds the checks that nodes have room for.
@@ -28,7 +30,11 @@ class CopyChecks {
   bool are_due() const { return !due_.empty() || news_ms_.has_value(); }
   bool are_running() const;
   void drop_waiting();
-  void forget() { passed_.clear(); }
+  // Once none is due. It frees the tables too.
+  void forget() {
+    passed_ = decltype(passed_)();
+    due_ = decltype(due_)();
+  }
 
  private:
   using Copy = std::pair<NodeId, FileKey>;
@@ -40,8 +46,8 @@ class CopyChecks {
 
   const World& world_;
   bool by_age_;
-  std::map<Copy, uint64_t> passed_;  // with the world's version when the reading began
-  std::set<Copy> due_;               // waiting or running
+  boost::unordered_flat_map<Copy, uint64_t> passed_;  // with the world's version when the reading began
+  boost::unordered_flat_set<Copy> due_;               // waiting or running
   std::map<NodeId, Queue> queues_;
   std::optional<int64_t> news_ms_;  // when the first check ended that the owner has not heard of
 };

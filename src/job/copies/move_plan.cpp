@@ -33,6 +33,7 @@ class Planner {
     for (NodeId node = 0; node < bytes_.size(); ++node) {
       if (!world.keeps(node)) continue;
       bytes_[node] = static_cast<double>(index.bytes_on(node));
+      if (node == world.spared) continue;
       by_bytes_.emplace(bytes_[node], node);
       mean_ += bytes_[node];
     }
@@ -117,7 +118,7 @@ class Planner {
   NodeId target_for(const Family& family, bool strangers, const std::function<bool(NodeId)>& wanted) const {
     NodeId best = kNoNode;
     const auto consider = [&](NodeId node) {
-      if ((best == kNoNode || bytes_[node] < bytes_[best]) && world_.keeps(node) &&
+      if ((best == kNoNode || bytes_[node] < bytes_[best]) && world_.keeps(node) && node != world_.spared &&
           !resting_.contains(node) && wanted(node) && std::ranges::all_of(family.others, [&](NodeId other) {
             return world_.copy_sets.apart(other, node);
           }))
@@ -130,8 +131,9 @@ class Planner {
   }
 
   void add_bytes(NodeId node, double bytes) {
-    by_bytes_.erase({bytes_[node], node});
-    by_bytes_.emplace(bytes_[node] += bytes, node);
+    const bool is_listed = by_bytes_.erase({bytes_[node], node}) > 0;
+    bytes_[node] += bytes;
+    if (is_listed) by_bytes_.emplace(bytes_[node], node);
   }
 
   void add_move(const Family& family, NodeId from, NodeId to) {

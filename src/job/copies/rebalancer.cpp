@@ -17,9 +17,22 @@ void Rebalancer::advance(bool may_start) {
   if (!at_rest()) next_plan_ms_ = world_.now_ms + kMoveDelayMs;
   // Not as each outcome comes: no copy is given up before the leader has read all news of lost nodes.
   for (const auto& next_step : std::exchange(next_steps_, {})) next_step();
+  yield_to_jobs();
   if (!may_start || planned_world_ != world_.version) waiting_.clear();
   if (may_start && world_.now_ms >= next_plan_ms_) plan();
   if (std::exchange(has_room_, false)) waiting_.remove_if([&](const Move& move) { return start(move); });
+}
+
+// Such a move would be given up when its copy has ended, which only takes the job's links until then.
+void Rebalancer::yield_to_jobs() {
+  std::erase_if(copying_, [&](const auto& copy) {
+    const auto [job, sender] = copy.second;
+    if (!tables_.is_in_use(job) || !world_.up(sender)) return false;
+    NodeCommand command{.node = sender, .counter = copy_counter(to_name(copy.first))};
+    command.request.mutable_cancel()->add_tasks(to_name(copy.first).id());
+    tables_.run(job, std::move(command));
+    return true;
+  });
 }
 
 void Rebalancer::plan() {
@@ -61,11 +74,13 @@ void Rebalancer::step(const Move& move, size_t copied, bool failed) {
   if (stands && copied < move.files.size()) {
     NodeCommand command =
         copy_command(move.files[copied], move.from, move.to, copy_counter(move.files[copied]));
+    copying_[to_key(move.files[copied])] = {move.job, move.from};
     command.settled = [=, this](const Outcome& outcome) {
+      const bool was_called_off = copying_.erase(to_key(move.files[copied])) == 0;
       // A full disk would otherwise be sent the same file for ever.
       Rest& rest = rests_[move.to];
       rest.until_ms = world_.now_ms + (kMoveRetryMs << std::min(rest.failures++, 10U));
-      if (!outcome.error) rests_.erase(move.to);
+      if (!outcome.error || was_called_off) rests_.erase(move.to);
       next_steps_.emplace_back(
           std::bind_front(&Rebalancer::step, this, move, copied + 1, outcome.error.has_value()));
     };

@@ -36,6 +36,7 @@ class Rebalancer {
     int64_t until_ms = 0;
   };
   void plan();
+  void yield_to_jobs();
   bool start(const Move& move);
   void step(const Move& move, size_t copied, bool failed);
 
@@ -43,8 +44,9 @@ class Rebalancer {
   const FileIndex& index_;
   Tables tables_;
   std::list<Move> waiting_;
-  std::vector<std::function<void()>> next_steps_;  // of the moves whose copies have ended
-  std::map<NodeId, unsigned> moves_;               // under way, to or from each node
+  std::map<FileKey, std::pair<uint64_t, NodeId>> copying_;  // with the job and the sender, until called off
+  std::vector<std::function<void()>> next_steps_;           // of the moves whose copies have ended
+  std::map<NodeId, unsigned> moves_;                        // under way, to or from each node
   std::set<FileKey> in_transit_;
   std::map<NodeId, Rest> rests_;  // of nodes that a copy has failed to reach
   uint64_t planned_world_ = 0;    // the versions that the last plan rests on

@@ -51,8 +51,13 @@ const ReplicaRepairer::Health& ReplicaRepairer::health() {
     const Assessment state = assess(item);
     const Safety safety = state.safety;
     const bool is_empty = safety == Safety::kMirrored && state.node == kNoNode;
-    const std::vector<NodeId> two = best_holders(world_, subject_.holders(item));
-    health_.not_apart += is_empty || (two.size() == 2 && world_.copy_sets.apart(two[0], two[1])) ? 0 : 1;
+    const auto are_apart = [&](const std::vector<NodeId>& two) {
+      return two.size() == 2 && world_.copy_sets.apart(two[0], two[1]);
+    };
+    const std::vector<NodeId>& holders = subject_.holders(item);
+    const bool is_apart = is_empty || (safety == Safety::kMirrored &&
+                                       (are_apart(holders) || are_apart(best_holders(world_, holders))));
+    health_.not_apart += is_apart ? 0 : 1;
     health_.mirrored += safety == Safety::kMirrored ? 1 : 0;
     health_.at_risk += safety >= Safety::kExposed ? 1 : 0;
     health_.unreadable += safety == Safety::kLost ? 1 : 0;
@@ -262,19 +267,21 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& i
   if (in_transit.empty() && std::exchange(spared_in_transit_, false)) swept_ = {};
   if (std::exchange(swept_, now) == now) return {};
   std::vector<PlacedFile> garbage;
-  std::set<FileKey> wanted;
-  std::map<uint64_t, Safety> unmirrored;  // by attempt
+  boost::unordered_flat_set<FileKey> wanted;  // of its own job
+  std::map<uint64_t, Safety> unmirrored;      // by attempt
   checks_.drop_waiting();
   for (size_t item = 0; item < items(); ++item) {
     const Assessment state = assess(item);
     if (state.safety == Safety::kMirrored && state.node == kNoNode) continue;
     const pb::FileName name = subject_.file(item);
-    wanted.insert(to_key(name));
     const bool is_own = name.job() == subject_.record.id();
+    if (is_own) wanted.insert(to_key(name));
     if (state.safety != Safety::kMirrored && is_own) unmirrored[name.id()] = state.safety;
     const bool moves = state.safety == Safety::kMirrored && in_transit.contains(to_key(name));
     spared_in_transit_ |= moves;
     if (state.safety > Safety::kSpread) continue;
+    const bool has_no_runs = !is_own || subject_.record.base_job() != 0;
+    if (has_no_runs && state.safety == Safety::kMirrored && subject_.holders(item).size() == 2) continue;
     // A safe item can spare the copies on drained nodes, and all but one on each of two machines.
     const std::vector<NodeId> kept = best_holders(world_, subject_.holders(item));
     for (const NodeId node : subject_.holders(item)) {

@@ -19,15 +19,15 @@ void StoredVersion::add_up() {
     first_parts.push_back(first_parts.back() + range(number).parts());
 }
 
-pb::FileName StoredVersion::file(size_t item) const {
-  if (!is_table()) return file_name(record.id(), pb::KIND_CHUNK, dataset.chunks(static_cast<int>(item)).id());
-  return file_name(range(item).job() != 0 ? range(item).job() : record.id(), pb::KIND_SEGMENT,
-                   range(item).attempt());
+FileKey StoredVersion::key(size_t item) const {
+  if (!is_table()) return {record.id(), pb::KIND_CHUNK, dataset.chunks(static_cast<int>(item)).id(), 0};
+  return {range(item).job() != 0 ? range(item).job() : record.id(), pb::KIND_SEGMENT, range(item).attempt(),
+          0};
 }
 
 const std::vector<NodeId>& StoredVersion::holders(size_t item) const {
-  const pb::FileName name = file(item);
-  return files.at(name.job())->holders(name.kind(), name.id());
+  const auto [job, kind, id, serial] = key(item);
+  return files.at(job)->holders(kind, id);
 }
 
 uint64_t StoredVersion::files_version() const {

@@ -15,7 +15,7 @@ struct StoredVersion {
   pb::Dataset dataset;     // or of a dataset or an upload
   bool is_upload = false;  // then only the chunks among its job's files are its own
   // Of its own job, and of the earlier ones whose segments it shares.
-  std::map<uint64_t, const JobFiles*> files;
+  std::unordered_map<uint64_t, const JobFiles*> files;
 
   // Set by `add_up`, so that a reader costs no pass over the ranges.
   Totals sum{};
@@ -27,7 +27,8 @@ struct StoredVersion {
   const pb::Manifest::Range& range(size_t number) const { return manifest.ranges(number); }
   // An *item* is a range's segment, or a dataset's chunk.
   size_t items() const { return manifest.ranges_size() + dataset.chunks_size(); }
-  pb::FileName file(size_t item) const;
+  FileKey key(size_t item) const;
+  pb::FileName file(size_t item) const { return to_name(key(item)); }
   const std::vector<NodeId>& holders(size_t item) const;  // up or not
   // Rises whenever any of its files comes or goes.
   uint64_t files_version() const;

@@ -7,10 +7,19 @@ namespace prefixsort {
 std::vector<std::optional<Base::Overlap>> Base::overlaps(const KeyList& splitters) const {
   std::vector<std::optional<Overlap>> found(splitters.size() + 1);
   const KeyList& old = version.splitters;
+  KeyList::Cursor bound(old);
+  bool has_bound = bound.next();
+  size_t passed = 0;
+  const auto pass_bound = [&] {
+    ++passed;
+    has_bound = bound.next();
+  };
   for (size_t range = 0; range < found.size(); ++range) {
     const Bounds bounds = Bounds::of_range(splitters, range);
-    const size_t first = old.count_while([&](std::string_view key) { return key <= bounds.from; });
-    const size_t last = old.count_while([&](std::string_view key) { return !bounds.to || key < *bounds.to; });
+    while (has_bound && bound.entry().key <= bounds.from) pass_bound();
+    const size_t first = passed;
+    while (has_bound && (!bounds.to || bound.entry().key < *bounds.to)) pass_bound();
+    const size_t last = passed;
     for (size_t at = first; at <= last; ++at) {
       if (version.range(at).parts() == 0) continue;
       std::optional<Overlap>& overlap = found[range];

@@ -121,13 +121,16 @@ void Scheduler::advance(const SourceSet* source_set) {
   if (job_.now_ms() - unsafe_ms_ > kCopyStallMs && unsynced_sources() > 0 &&
       unsynced_sources() <= (job_.files.sources.size() + 3) / 4)
     judge_.count_only_synced_runs();
-  const std::tuple versions(job_.world.version, job_.files.sources_changed,
-                            job_.may_use_base() ? job_.base->version.files_version() : 0, awaits_input_,
+  const std::tuple versions(job_.world.version, job_.files.sources_changed, awaits_input_,
                             judge_.counts_only_synced_runs());
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
-  if (std::exchange(reviewed_versions_, versions) != versions) {
-    health_.forgive_delays();
+  const bool has_changed = std::exchange(reviewed_versions_, versions) != versions;
+  if (has_changed) health_.forgive_delays();
+  if (!has_changed) std::ranges::for_each(numbers, std::bind_front(&Scheduler::review, this));
+  if (has_changed || base_needs_review()) {
+    reviewed_base_version_ = job_.may_use_base() ? job_.base->version.files_version() : 0;
+    next_base_review_ms_ = job_.now_ms() + (std::ssize(ranges_) / 8);
     next_listing_ms_ = 0;
     // What was set aside for them still is, unless an audit has been held, so a brief absence costs no audit.
     std::erase_if(unheard_, [&](const OwnedAttempt& found) {
@@ -135,19 +138,17 @@ void Scheduler::advance(const SourceSet* source_set) {
       return job_.world.up(found.owner);
     });
     for (uint32_t number = 0; number < ranges_.size(); ++number) review(number);
-  } else {
-    for (const uint32_t number : numbers) review(number);
   }
   if (checks_.take_news()) {
     for (const uint32_t number : std::exchange(unchecked_, {})) check_base(number);
   }
-  checks_.start(job_.commands, Counter::kReplication);
   recover(source_set != nullptr);
   unpaid_ = base_is_away_ = false;
   unable_holder_ = kNoNode;
-  if (job_.awaits_removals() || source_set == nullptr) return;
+  if (job_.awaits_removals() || source_set == nullptr) return start_checks();
   hand_out(*source_set);
   hand_out_updates(*source_set);
+  start_checks();
   if (!needs_source_set() && job_.now_ms() >= next_race_ms_) race(*source_set);
 }
 

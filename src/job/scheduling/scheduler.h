@@ -109,6 +109,8 @@ class Scheduler {
   NodeId base_partner(uint32_t number, NodeId owner) const;
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
   void check_base(uint32_t number);
+  bool base_needs_review() const;
+  void start_checks();
   void review_gap(uint32_t number);
   void fail_if_base_is_lost(uint32_t base_range);
   bool awaits_base_copy(const Range& range);
@@ -154,7 +156,9 @@ class Scheduler {
   std::vector<OwnedAttempt> unheard_;                                // attempts whose owners went down
   std::vector<uint64_t> received_;                                   // by node, in weights
   std::vector<unsigned> load_;                                       // by node
-  std::tuple<uint64_t, uint64_t, uint64_t, bool, bool> reviewed_versions_;
+  std::tuple<uint64_t, uint64_t, bool, bool> reviewed_versions_;
+  uint64_t reviewed_base_version_ = 0;
+  int64_t next_base_review_ms_ = 0;
   int64_t unsafe_ms_ = job_.now_ms();  // when some range last was
   bool awaits_input_ = false;          // so the job cannot end before a node returns
   size_t safe_ranges_ = 0;

@@ -53,11 +53,11 @@ void Scheduler::check_base(uint32_t number) {
   if (!range.base || !job_.base) return;
   const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata.has_parent();
   if (!range.updates && !is_delta && !range.is_gap) return;
-  const auto require = [&](NodeId node, const pb::FileName& name) {
+  const auto require = [&](NodeId node, const auto& name) {
     if (job_.world.keeps(node) && !checks_.require(node, name)) unchecked_.insert(number);
   };
   for (const uint32_t at : range.base->all) {
-    for (const NodeId node : job_.base->version.holders(at)) require(node, job_.base->version.file(at));
+    for (const NodeId node : job_.base->version.holders(at)) require(node, job_.base->version.key(at));
   }
   if (!is_delta || is_unchanged(number, range.winner)) return;
   // There the base is left only as a layer, which is checked with its delta.
@@ -65,6 +65,32 @@ void Scheduler::check_base(uint32_t number) {
     if (std::ranges::count(base_holders(number), node) == 0)
       require(node, file_name(job_.record.id(), pb::KIND_SEGMENT, range.winner));
   }
+}
+
+// A check by age is soon done, so it goes in the call that has its node's updates, if the bound has room.
+void Scheduler::start_checks() {
+  const size_t earlier = job_.commands.size();
+  checks_.start(job_.commands, Counter::kReplication);
+  std::set<NodeId> updating;
+  for (const NodeCommand& command : std::span(job_.commands).first(earlier)) {
+    if (command.request.run_range().has_update()) updating.insert(command.node);
+  }
+  for (NodeCommand& check : std::span(job_.commands).subspan(earlier)) {
+    const uint64_t bytes = check.request.ByteSizeLong() + PlanBudget::kTaskBytes;
+    if (!check.request.check_files().by_age() || !updating.contains(check.node) ||
+        !job_.budget.can_spare(bytes * updating.size()))
+      continue;
+    job_.budget.charge(bytes);
+    check.counter = Counter::kSort;
+  }
+}
+
+// Holders merge and delete the base's files all the time, and a pass over the ranges takes microseconds for
+// each. So passes are spaced out, but none is left out before the commit.
+bool Scheduler::base_needs_review() const {
+  return job_.may_use_base() &&
+         (job_.now_ms() >= next_base_review_ms_ || safe_ranges_ == ranges_.size() || work_.empty()) &&
+         job_.base->version.files_version() != reviewed_base_version_;
 }
 
 // A gap is as safe as the base's copies of its ranges, which the base's own repairs see to.

@@ -9,6 +9,17 @@ namespace {
 // may run into debt as a source's do.
 constexpr uint64_t kBaseDebtBytes = 512 << 10;
 
+uint64_t estimate_copy_bytes(const FileIndex& files, const StoredVersion& version) {
+  constexpr size_t kSamples = 128;
+  const size_t stride = 1 + (version.items() / kSamples);
+  uint64_t bytes = 0;
+  for (size_t range = 0; range < version.items(); range += stride) {
+    if (const std::vector<NodeId>& holders = version.holders(range); !holders.empty())
+      bytes += stride * files.bytes_of_copy(holders.back(), version.file(range));
+  }
+  return bytes;
+}
+
 std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const pb::JobRecord& record) {
   if (record.base_job() == 0) return std::nullopt;
   const StoredVersion& version = tables.repairer(record.base_job()).subject();
@@ -17,13 +28,9 @@ std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const 
   // Its D counted the repeats that -u then dropped, and those whole.
   const uint64_t lost_bytes =
       kBaseDebtBytes + (2 * (report.input().totals().bytes() - report.kept().bytes()));
-  uint64_t copy_bytes = 0;
-  for (int range = 0; range < version.manifest.ranges_size(); ++range) {
-    if (const std::vector<NodeId>& holders = version.holders(range); !holders.empty())
-      copy_bytes += context.files.bytes_of_copy(holders.back(), version.file(range));
-  }
   return Base{version, plan_of(context.records, version),
-              report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes), copy_bytes,
+              report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes),
+              estimate_copy_bytes(context.files, version),
               [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); }};
 }
 

@@ -50,6 +50,7 @@ void Inventories::ask_for_page(NodeId node) {
     if (const auto first = std::exchange(nodes_[node].reporting_in, std::nullopt))
       listed_(node, *first, asked_ms);
     nodes_[node].asking = false;
+    close_gap(nodes_[node]);
     const std::vector<Done> served = std::exchange(nodes_[node].asked, {});
     if (!nodes_[node].waiting.empty()) ask(node);
     for (const Done& done : served) done();
@@ -65,7 +66,13 @@ void Inventories::take(NodeId node, const pb::Inventory& inventory) {
     *state.reporting_in.emplace().mutable_heartbeat() = inventory.heartbeat();
   }
   state.version = inventory.version();
-  state.ahead.clear();  // it may be older than they are, and undo them
+  state.ahead.erase(state.ahead.begin(), state.ahead.upper_bound(state.version));
+  // What it says of a file is older than a receipt that is still ahead, so that must be heard again.
+  const auto undo = [&](const pb::FileName& name) {
+    std::erase_if(state.ahead, [key = to_key(name)](const auto& entry) { return entry.second == key; });
+  };
+  std::ranges::for_each(inventory.removed(), undo);
+  std::ranges::for_each(inventory.added(), undo, &pb::FileInfo::name);
   for (const pb::FileName& name : inventory.removed()) {
     state.relisted.erase(to_key(name));
     index_.remove(node, name);
@@ -119,6 +126,10 @@ void Inventories::set_open_jobs(Ids jobs) {
   }
 }
 
+void Inventories::close_gap(Node& state) {
+  while (state.ahead.erase(state.version + 1) > 0) ++state.version;
+}
+
 // Several nodes store files on one, so its receipts come in any order. The version rises only as far as none
 // is missing, so a receipt can never hide a removal or undo one. The last order to end has any gap listed.
 bool Inventories::take_receipt(const pb::Receipt& receipt) {
@@ -126,9 +137,9 @@ bool Inventories::take_receipt(const pb::Receipt& receipt) {
     return false;
   Node& state = nodes_[receipt.node()];
   if (receipt.version() <= state.version) return true;
-  if (state.asking || (receipt.version() != state.version + 1 && state.changes_due == 0)) return false;
-  state.ahead.insert(receipt.version());
-  while (state.ahead.erase(state.version + 1) > 0) ++state.version;
+  if ((state.asking || receipt.version() != state.version + 1) && state.changes_due == 0) return false;
+  state.ahead[receipt.version()] = to_key(receipt.info().name());
+  if (!state.asking) close_gap(state);
   add_file(receipt.node(), receipt.info());
   return state.ahead.empty() || state.changes_due > 0;
 }

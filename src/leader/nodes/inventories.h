@@ -60,7 +60,7 @@ class Inventories {
  private:
   struct Node {
     uint64_t version = 0;
-    std::set<uint64_t> ahead;  // the later versions whose receipts have been taken
+    std::map<uint64_t, FileKey> ahead;  // the later versions whose receipts have been taken
     uint64_t fence = 0;
     bool asking = false;
     std::optional<pb::Inventory> reporting_in;  // has the heartbeat of a whole inventory, until its last page
@@ -78,6 +78,7 @@ class Inventories {
     std::vector<Done> waiting;
   };
 
+  static void close_gap(Node& state);
   void ask(NodeId node);
   void ask_for_page(NodeId node);
   void take(NodeId node, const pb::Inventory& inventory);

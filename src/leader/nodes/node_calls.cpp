@@ -4,14 +4,16 @@
 
 namespace prefixsort {
 
-void NodeCalls::call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms,
+void NodeCalls::send(NodeId node, std::string request, Charge charge, int64_t timeout_ms,
                      Network::Callback done) {
   send_bundles();  // so that no order to stop leaves before its command
-  request.set_epoch(epoch_);
+  pb::Request added;
+  added.set_epoch(epoch_);
+  added.AppendToString(&request);
   ++open_calls_;
-  env_.call(node, request.SerializeAsString(), {charge, timeout_ms, Lane::kControl},
-            [this, charge, mailbox = mailbox_, done = std::move(done)](Reply reply) {
-              mailbox->post([=, this, reply = std::move(reply)]() mutable {
+  env_.call(node, std::move(request), {charge, timeout_ms, Lane::kControl},
+            [this, charge, mailbox = mailbox_, done = std::move(done)](Reply reply) mutable {
+              mailbox->post([=, this, done = std::move(done), reply = std::move(reply)]() mutable {
                 --open_calls_;
                 hooks_.heard(reply.from, env_.steady_ms());
                 // The second hop of a command is small, and the nodes' fixed costs have room for it.
@@ -21,11 +23,11 @@ void NodeCalls::call(NodeId node, pb::Request request, Charge charge, int64_t ti
             });
 }
 
-void NodeCalls::try_call(NodeId node, pb::Request request, Charge charge, Network::Callback done,
+void NodeCalls::try_call(NodeId node, Packed request, Charge charge, Network::Callback done,
                          Failures failures) {
   constexpr unsigned kMostTries = 16;
   constexpr uint64_t kUsualReplyBytes = 1000;
-  call(node, request, charge, 0,
+  send(node, request.bytes, charge, 0,
        [=, this, session = sessions_[node], done = std::move(done)](Reply reply) mutable {
          const bool stands = world_.up(node) && sessions_[node].generation == session.generation;
          if (stands && failures.count > 0 && reply.body.size() > kUsualReplyBytes &&
@@ -36,13 +38,15 @@ void NodeCalls::try_call(NodeId node, pb::Request request, Charge charge, Networ
          const bool hopeful = reply.outage == Outage::kBreak || reply.rerouted ||
                               env_.steady_ms() - failures.first_ms < hooks_.patience_ms(node);
          if (hopeful && failures.count <= kMostTries &&
-             pay(charge, kHandshakeBytes + call_cost_bytes(request.ByteSizeLong() + kUsualReplyBytes))) {
-           if (request.serial() != 0) request.set_repeated_for(session.incarnation);
+             pay(charge, kHandshakeBytes + call_cost_bytes(request.bytes.size() + kUsualReplyBytes))) {
+           pb::Request added;
+           added.set_repeated_for(session.incarnation);
+           if (request.has_serial && failures.count == 1) added.AppendToString(&request.bytes);
            charge.repeated = true;
            return try_call(node, std::move(request), charge, std::move(done), failures);
          }
          // Nobody could tell what the task goes on to do, or to spend.
-         if (request.serial() != 0) lose(node, reply.error->what());
+         if (request.has_serial) lose(node, reply.error->what());
          done(std::move(reply));
        });
 }
@@ -61,16 +65,16 @@ void NodeCalls::send_bundles() {
     auto& [all, bundle] = unsent.begin()->second;
     auto& requests = *all.mutable_bundle()->mutable_requests();
     if (requests.size() == 1) {
-      call_with_retry(bundle.node, std::move(requests[0]), bundle.charge, std::move(bundle.unanswered[0]));
+      call_with_retry(bundle.node, requests[0], bundle.charge, std::move(bundle.unanswered[0]));
       continue;
     }
     for (pb::Request& request : requests) request.clear_serial();
     all.set_serial(bundle.serial = next_serial());
-    await_answers(std::move(all), std::make_shared<Bundle>(std::move(bundle)));
+    await_answers(all, std::make_shared<Bundle>(std::move(bundle)));
   }
 }
 
-void NodeCalls::await_answers(pb::Request request, const std::shared_ptr<Bundle>& bundle) {
+void NodeCalls::await_answers(const pb::Request& request, const std::shared_ptr<Bundle>& bundle) {
   const auto take = [this, bundle, generation = sessions_[bundle->node].generation](Reply reply) {
     auto all = reply.error ? pb::BundleAnswers() : parse<pb::BundleAnswers>(std::exchange(reply.body, {}));
     for (pb::BundleAnswers::Answer& answer : *all.mutable_answers()) {
@@ -88,9 +92,9 @@ void NodeCalls::await_answers(pb::Request request, const std::shared_ptr<Bundle>
     pb::Request rest;
     rest.set_serial(next_serial());
     rest.mutable_bundle()->set_continues(bundle->serial);
-    await_answers(std::move(rest), bundle);
+    await_answers(rest, bundle);
   };
-  call_with_retry(bundle->node, std::move(request), bundle->charge, take);
+  call_with_retry(bundle->node, request, bundle->charge, take);
 }
 
 void NodeCalls::set_payer(uint64_t job, std::function<bool(uint64_t)> pay) {

@@ -33,11 +33,14 @@ class NodeCalls {
   void set_incarnation(Peer peer) { sessions_[peer.node].incarnation = peer.incarnation; }
 
   // A call without a time limit ends at the latest when its node is declared lost.
-  void call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms, Network::Callback done);
+  void call(NodeId node, const pb::Request& request, Charge charge, int64_t timeout_ms,
+            Network::Callback done) {
+    send(node, request.SerializeAsString(), charge, timeout_ms, std::move(done));
+  }
   // For a request that is safe to repeat. It is sent again if its connection breaks, as long as its job can
   // pay.
-  void call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done) {
-    try_call(node, std::move(request), charge, std::move(done), {});
+  void call_with_retry(NodeId node, const pb::Request& request, Charge charge, Network::Callback done) {
+    try_call(node, {request.SerializeAsString(), request.serial() != 0}, charge, std::move(done), {});
   }
   // The same, but such requests to one node go as a bundle (protocol/bundles.h) if no other call comes
   // between them, and the leader's step does not end.
@@ -58,6 +61,10 @@ class NodeCalls {
     int64_t first_ms = 0;
   };
 
+  struct Packed {
+    std::string bytes;
+    bool has_serial = false;
+  };
   struct Bundle {
     NodeId node = kNoNode;
     Charge charge;
@@ -66,8 +73,9 @@ class NodeCalls {
   };
 
   void send_bundles();
-  void await_answers(pb::Request request, const std::shared_ptr<Bundle>& bundle);
-  void try_call(NodeId node, pb::Request request, Charge charge, Network::Callback done, Failures failures);
+  void await_answers(const pb::Request& request, const std::shared_ptr<Bundle>& bundle);
+  void send(NodeId node, std::string request, Charge charge, int64_t timeout_ms, Network::Callback done);
+  void try_call(NodeId node, Packed request, Charge charge, Network::Callback done, Failures failures);
   bool pay(Charge charge, uint64_t bytes);
 
   LeaderEnv& env_;

@@ -55,7 +55,7 @@ TableManager::TableManager(LeaderContext& context)
                        },
                    .run =
                        [this](uint64_t job, NodeCommand command) {
-                         kept(job).recount_due = true;
+                         if (has(job)) kept(job).recount_due = true;
                          context_.registry.run(job, std::move(command), scope_, "move_failed");
                        },
                    .remove = std::bind_front(&TableManager::remove, this)}) {
@@ -447,7 +447,8 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
       if (context_.records.job(job).base_job() == 0) continue;
       const StoredVersion& version = repairer(job).subject();
       for (int range = 0; range < version.manifest.ranges_size(); ++range) {
-        if (version.range(range).job() != 0) shared_segments_.insert(to_key(version.file(range)));
+        const pb::Manifest::Range& line = version.range(range);
+        if (line.job() != 0) shared_segments_[line.job()].insert(line.attempt());
       }
     }
   }
@@ -457,6 +458,9 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     const uint64_t version = files.version + context_.world.version;
     if (std::exchange(swept_[job], version) != version || files.count == 0) jobs.push_back(job);
   }
+  // A small merge replaces segments of many jobs. One of them pays for all, so that a node gets one call.
+  std::map<uint64_t, std::vector<PlacedFile>> by_payer;
+  uint64_t payer = 0;
   for (const uint64_t job : jobs) {
     invariant(context_.records.job(job).state() > pb::JOB_RUNNING,
               "only an ended job's files are cleared away");
@@ -465,13 +469,22 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     // a live version names.
     const bool at_risk = is_shared_at_risk(job);
     if (at_risk) swept_.erase(job);
+    const auto shared = shared_segments_.find(job);
     std::erase_if(garbage, [&](const PlacedFile& file) {
-      return file.name.kind() == pb::KIND_SEGMENT ? shared_segments_.contains(to_key(file.name)) : at_risk;
+      if (file.name.kind() != pb::KIND_SEGMENT) return at_risk;
+      return shared != shared_segments_.end() && shared->second.contains(file.name.id());
     });
+    if (garbage.empty()) continue;
+    const bool made_version = clearing_charge(context_.records.job(job)).counter == Counter::kMirror;
+    if (made_version && payer == 0) payer = job;
+    std::ranges::move(garbage, std::back_inserter(by_payer[made_version ? payer : job]));
+  }
+  for (const auto& [job, garbage] : by_payer) {
     remove(job, garbage);
-    if (!garbage.empty()) store_deletions(context_, job, garbage);
-    const auto shared = shared_segments_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
-    if (shared == shared_segments_.end() || std::get<0>(*shared) != job) context_.files.forget_if_empty(job);
+    store_deletions(context_, job, garbage);
+  }
+  for (const uint64_t job : jobs) {
+    if (!shared_segments_.contains(job)) context_.files.forget_if_empty(job);
     // Files that arrive late start a new count, which could match the old one.
     if (!context_.files.jobs().contains(job)) swept_.erase(job);
   }

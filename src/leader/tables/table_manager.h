@@ -101,7 +101,8 @@ class TableManager {
   int64_t last_job_ms_ = 0;
   int64_t last_without_jobs_ms_ = 0;
   Ids live_versions_;
-  std::set<FileKey> shared_segments_;   // that those have taken over from earlier jobs
+  // The attempts that those have taken over, by job.
+  std::unordered_map<uint64_t, boost::unordered_flat_set<uint64_t>> shared_segments_;
   std::map<uint64_t, uint64_t> swept_;  // for each dead job that has files, their version when last looked at
   int64_t next_clearing_ms_ = 0;
   bool recording_ = false;  // one table at a time, since each calls every node
