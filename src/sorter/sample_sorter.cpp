@@ -17,7 +17,6 @@ constexpr uint64_t kSampleKeys = 16 << 10;
 constexpr uint64_t kBucketBytes = 256 << 10;
 constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
-
 constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files
 
 ReadLines lines_of(StoredLineReader& reader) { return std::bind_front(&StoredLineReader::read, &reader); }
@@ -49,6 +48,17 @@ std::string outermost_key(const Bucket& bucket, size_t most_bytes, auto is_beyon
 
 }  // namespace
 
+bool are_in_order(std::string_view lines) {
+  constexpr size_t kPlaces = 32;
+  std::vector<std::string_view> keys;
+  for (size_t place = 0; place < kPlaces && !lines.empty(); ++place) {
+    const std::string_view rest =
+        lines.substr(lines.substr(0, place * lines.size() / kPlaces).rfind('\n') + 1);
+    keys.push_back(rest.substr(0, rest.find('\n')));
+  }
+  return !keys.empty() && (std::ranges::is_sorted(keys) || std::ranges::is_sorted(keys, std::greater()));
+}
+
 SampleSorter::SampleSorter(LineReader& input, Options options)
     : options_(std::move(options)),
       threads_(std::clamp<uint64_t>(options_.memory_bytes / kLeastThreadBytes, 1, options_.threads)),
@@ -64,14 +74,56 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
     all_readers.push_back(&siblings.emplace_back(LineReader::SiblingOf{input}));
   ReaderPool readers(all_readers);
   const ReadLines read = [&](char* out, size_t capacity) {
-    return ReaderPool::Loan(readers).read(out, capacity);
+    const size_t got = ReaderPool::Loan(readers).read(out, capacity);
+    options_.progress(got);
+    return got;
+  };
+  const std::string_view first_lines = input.peek();
+  const auto bytes = static_cast<uint64_t>(static_cast<double>(options_.expected_bytes) * input.expansion());
+  if (bytes > options_.cheap_bytes) spill_codec_ = is_cdx_line(first_lines) ? Codec::kFields : Codec::kLight;
+  share_memory(bytes);
+  Bucket start = are_in_order(first_lines) ? read_start(read, bytes) : Bucket();
+  StoredLineReader start_reader(std::move(start.lines), &pool_);
+  const ReadLines read_all = [&](char* out, size_t capacity) {
+    const size_t got = start_reader.read(out, capacity);
+    return got > 0 ? got : read(out, capacity);
   };
   auto first = std::make_unique<Chunk>(Chunk::kMinBytes, true);
-  first->fill(read, SIZE_MAX);
+  first->fill(read_all, SIZE_MAX);
+  sample_ = sample_for(bytes);
+  std::ranges::move(deal(std::move(first), read_all, start, dealing_for(bytes), sample_, &totals_),
+                    std::back_inserter(buckets_));
+  siblings.clear();
+  share_out(sample_, 0, buckets_.size());
+  // The bounds of so wide a bucket prove no prefixes.
+  for (size_t at = buckets_.size(); at-- > 0;) {
+    if (!fits_chunk(buckets_[at]) && buckets_[at].bytes > totals_.bytes / 8) deal_again(at);
+  }
+}
 
-  const auto bytes = static_cast<uint64_t>(static_cast<double>(options_.expected_bytes) * input.expansion());
-  if (bytes > options_.cheap_bytes)
-    spill_codec_ = is_cdx_line(first->lines()) ? Codec::kFields : Codec::kLight;
+LineSample SampleSorter::sample_for(uint64_t bytes) const {
+  return LineSample(std::max<uint64_t>(bytes / kSampleKeys, 1 << 10),
+                    std::min<uint64_t>(options_.memory_bytes / 128, 16 << 20));
+}
+
+// Lines in order give no splitters for those that follow. So as many as fit memory are first only sampled.
+Bucket SampleSorter::read_start(const ReadLines& read, uint64_t bytes) {
+  const uint64_t most_bytes = pages_bytes_ - (threads_ * 2 * kMaxKeyBytes);
+  std::atomic<uint64_t> read_bytes = 0;
+  const ReadLines read_some = [&](char* out, size_t capacity) {
+    const size_t got = read_bytes < most_bytes ? read(out, capacity) : 0;
+    read_bytes += got;
+    return got;
+  };
+  LineSample sample = sample_for(std::min(bytes, most_bytes));
+  Bucket all;
+  Bucket start = std::move(
+      deal(std::make_unique<Chunk>(Chunk::kMinBytes), read_some, all, dealing_for(0), sample).at(0));
+  start.sample = std::move(sample);
+  return start;
+}
+
+void SampleSorter::share_memory(uint64_t bytes) {
   // What a thread packs waits for the other threads' buckets, and may be as large as its chunk.
   const uint64_t chunks = threads_ > 1 ? 2 : 1;
   // Where few of the lines could stay in memory, all of it is used for pages in one pass, and for chunks in
@@ -80,17 +132,6 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
   if (spills_all_) chunk_bytes_ = std::min((thread_bytes_ - kPackingBytes) / chunks, Chunk::kMaxBytes);
   pages_bytes_ =
       threads_ * (thread_bytes_ - (spills_all_ ? kDealingBytes : (chunks * chunk_bytes_) + kPackingBytes));
-  sample_ = LineSample(std::max<uint64_t>(bytes / kSampleKeys, 1 << 10),
-                       std::min<uint64_t>(options_.memory_bytes / 128, 16 << 20));
-  Bucket all;
-  std::ranges::move(deal(std::move(first), read, all, dealing_for(bytes), sample_, &totals_),
-                    std::back_inserter(buckets_));
-  siblings.clear();
-  share_out(sample_, 0, buckets_.size());
-  // Input that is in order lands in few buckets, whose bounds prove no prefixes.
-  for (size_t at = buckets_.size(); at-- > 0;) {
-    if (!fits_chunk(buckets_[at]) && buckets_[at].bytes > totals_.bytes / 8) deal_again(at);
-  }
 }
 
 bool SampleSorter::fits_chunk(const Bucket& bucket) const {
@@ -116,7 +157,7 @@ Dealing SampleSorter::dealing_for(uint64_t bytes) {
           threads_,
           std::min(std::max({least, wanted, kLeastBuckets}), most),
           options_.memory_bytes / 128,
-          options_.progress};
+          [this](uint64_t) { options_.progress(0); }};
 }
 
 // The buckets that are needed last go first.
@@ -153,7 +194,6 @@ void SampleSorter::deal_again(size_t index) {
       (parent.bytes * 5 / 4) + (threads_ * ((dealing.buckets * PagePool::kPageBytes) + Chunk::kMinBytes));
   spill_until([&] { return free_bytes() >= wanted_bytes; });
   dealing.pages_bytes = free_bytes();
-  dealing.progress = [&](uint64_t) { options_.progress(0); };
 
   StoredLineReader reader(std::move(parent.lines), &pool_);
   auto first = std::make_unique<Chunk>(Chunk::kMinBytes);

@@ -12,6 +12,9 @@
 
 namespace prefixsort {
 
+// Whether lines seem to be sorted, either way.
+bool are_in_order(std::string_view lines);
+
 class SampleSorter {
  public:
   struct Options {
@@ -43,6 +46,9 @@ class SampleSorter {
   void sort(const std::function<void(SortedBucket&)>& take, const std::function<void()>& on_failure = [] {});
 
  private:
+  void share_memory(uint64_t bytes);
+  LineSample sample_for(uint64_t bytes) const;
+  Bucket read_start(const ReadLines& read, uint64_t bytes);
   bool fits_chunk(const Bucket& bucket) const;
   SpillFile::Options spilling() const;
   Dealing dealing_for(uint64_t bytes);

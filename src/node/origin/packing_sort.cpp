@@ -39,7 +39,7 @@ SourceRuns preview_of(const SampleSorter& sorter, const NodeContext& node) {
   return runs;
 }
 
-// Sorting in chunks and merging them is cheaper for three kinds of keys. See journal/runs-in-wire-form.md.
+// Sorting in chunks and merging them is cheaper for two kinds of keys. See journal/runs-in-wire-form.md.
 bool suits_packing(std::string_view first_lines) {
   constexpr size_t kMostMeanBytes = 1500;
   constexpr size_t kTrialBytes = 32 << 10;
@@ -47,22 +47,10 @@ bool suits_packing(std::string_view first_lines) {
   if (!chunk.fill([&](char* out, size_t capacity) { return first_lines.copy(out, capacity); }, 1))
     return false;
   // Long keys are few, so they cost more to move to a bucket than to merge.
-  const std::span<const KeyRef> keys = chunk.keys();
-  if (chunk.bytes() > kMostMeanBytes * keys.size()) return false;
-
-  // Keys in order give no splitters for those that follow, and would all be dealt twice.
-  const auto view = [&](const KeyRef& key) { return chunk.lines().substr(key.offset, key.length); };
-  constexpr size_t kSteps = 32;
-  size_t rises = 0;
-  for (size_t step = 0; step < kSteps; ++step)
-    rises +=
-        view(keys[step * (keys.size() - 1) / kSteps]) < view(keys[(step + 1) * (keys.size() - 1) / kSteps])
-            ? 1
-            : 0;
-  if (rises == 0 || rises == kSteps) return false;
+  if (chunk.bytes() > kMostMeanBytes * chunk.keys().size()) return false;
 
   // Keys that go on at random cannot pay for their blocks, unless they are CDX lines, whose tails go apart.
-  if (is_cdx_line(view(keys[0]))) return true;
+  if (is_cdx_line(first_lines)) return true;
   std::string texts;
   uint64_t text_bytes = 0;
   uint64_t prefix_bytes = 0;
@@ -96,13 +84,21 @@ class ListedTable {
 
 }  // namespace
 
-bool should_pack(const pb::SortSplits& command, uint64_t expected_bytes, LineReader& input) {
-  constexpr double kLeastBytes = 32 << 20;  // smaller jobs send short heads
-  constexpr double kMostExpansion = 16;
-  const auto bytes = static_cast<double>(expected_bytes);
-  if (command.later_night() || command.has_removals() || bytes * kMostExpansion < kLeastBytes) return false;
+bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineReader& input) {
+  constexpr uint64_t kLeastBytes = 16 << 20;
+  constexpr uint64_t kMostExpansion = 16;
+  if (command.later_night() || command.has_removals() || sizes.all_bytes * kMostExpansion < kLeastBytes)
+    return false;
   const std::string_view first_lines = input.peek();
-  return bytes * input.expansion() >= kLeastBytes && suits_packing(first_lines);
+  const auto text_bytes = [&](uint64_t stored) {
+    return static_cast<uint64_t>(static_cast<double>(stored) * input.expansion());
+  };
+  const uint64_t bytes = text_bytes(sizes.all_bytes);
+  // Sorted files that outgrow the memory would be spilled twice, which pays only where runs would be too.
+  const bool spills_twice = text_bytes(sizes.file_bytes) > sizes.memory_bytes && are_in_order(first_lines);
+  if (spills_twice && bytes > sizes.memory_bytes * 3 / 2 && bytes < kMostRuns * sizes.memory_bytes)
+    return false;
+  return bytes >= kLeastBytes && suits_packing(first_lines);
 }
 
 Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,

@@ -196,7 +196,9 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     add_earlier_stages(node, job, command, all);
     node.kept_hashes.hold(job, std::move(all));
   };
-  if (!sieve && should_pack(command, expected_bytes, input)) {
+  const uint64_t file_bytes =
+      files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : expected_bytes;
+  if (!sieve && should_pack(command, {expected_bytes, file_bytes, memory_bytes}, input)) {
     return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
       vouch(totals, metadata);
       describe(totals);
