@@ -5,7 +5,6 @@
 #include <condition_variable>
 #include <list>
 #include <mutex>
-#include <thread>
 
 namespace prefixsort {
 
@@ -18,47 +17,59 @@ inline std::atomic<size_t> most_workspaces = SIZE_MAX;
 template <typename Workspace>
 class Borrowed {
  public:
+  // The one that this thread had last may still be in its core's cache, and is had without the lock.
   Borrowed() {
-    std::unique_lock lock(pool_.mutex);
-    pool_.freed.wait(lock, [&] { return !pool_.idle.empty() || pool_.made < most_workspaces; });
-    if (pool_.idle.empty()) {
-      pool_.idle.emplace_back();
-      ++pool_.made;
-    }
-    // The one that this thread had last may still be in its core's cache.
-    const auto own = std::ranges::find(pool_.idle, std::this_thread::get_id(), &Slot::user);
-    held_.splice(held_.end(), pool_.idle, own != pool_.idle.end() ? own : pool_.idle.begin());
-    held_.front().user = std::this_thread::get_id();
+    thread_local Slot* last = nullptr;
+    if (last == nullptr || !last->try_take()) last = &take_any();
+    slot_ = last;
   }
   Borrowed(const Borrowed&) = delete;
   Borrowed& operator=(const Borrowed&) = delete;
   ~Borrowed() {
+    slot_->is_taken = false;
+    if (pool_.seekers == 0) return;
     const std::lock_guard lock(pool_.mutex);
-    pool_.idle.splice(pool_.idle.begin(), held_);
     pool_.freed.notify_one();
   }
 
-  Workspace& operator*() { return held_.front().workspace; }
-  Workspace* operator->() { return &held_.front().workspace; }
+  Workspace& operator*() { return slot_->workspace; }
+  Workspace* operator->() { return &slot_->workspace; }
 
  private:
-  struct Slot {
+  struct alignas(64) Slot {
+    bool try_take() { return !is_taken.exchange(true); }
+
+    std::atomic<bool> is_taken = false;
     Workspace workspace;
-    std::thread::id user;
   };
   struct Pool {
     std::mutex mutex;
     std::condition_variable freed;
-    std::list<Slot> idle;
-    size_t made = 0;
+    std::list<Slot> slots;
+    std::atomic<size_t> seekers = 0;
   };
+
+  Slot& take_any() {
+    std::unique_lock lock(pool_.mutex);
+    auto found = pool_.slots.end();
+    ++pool_.seekers;
+    pool_.freed.wait(lock, [&] {
+      found = std::ranges::find_if(pool_.slots, &Slot::try_take);
+      return found != pool_.slots.end() || pool_.slots.size() < most_workspaces;
+    });
+    --pool_.seekers;
+    if (found != pool_.slots.end()) return *found;
+    pool_.slots.emplace_back().is_taken = true;
+    return pool_.slots.back();
+  }
+
   static Pool& shared_pool() {
     static Pool* const pool = new Pool;  // threads may outlive the statics
     return *pool;
   }
 
   Pool& pool_ = shared_pool();
-  std::list<Slot> held_;
+  Slot* slot_ = nullptr;
 };
 
 }  // namespace prefixsort

@@ -272,6 +272,7 @@ double LineReader::expansion() const {
 }
 
 std::string_view LineReader::peek() {
+  state_->shared->has_siblings = true;  // they may follow, and must find the first file cut
   std::string lines(kMaxKeyBytes + 1, '\0');
   lines.resize(read(lines.data(), lines.size()));
   return state_->peeked = std::move(lines);

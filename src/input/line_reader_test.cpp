@@ -54,6 +54,7 @@ TEST_F(LineReaderTest, SiblingsShareALargeFileAndGiveOneDigest) {
                                     .secret = KeyedHash::new_secret()};
     const std::string expected = read_all(cut_at(path, borders), options);
     LineReader first(cut_at(path, borders), options);
+    if (borders[0] == 0) first.peek();
     LineReader second(LineReader::SiblingOf{first});
     std::string buffer(kMaxKeyBytes + 1, '\0');
     std::array<std::string, 2> read;
