@@ -19,8 +19,7 @@ TEST(PackedTails, ArriveUnchangedAndInFewerBytes) {
       exchange.options.packing.model = packs ? cdx_model() : KeyModel::none();
       TestChannel channel = exchange.channel();
       channel.change_reply = [&](const TestChannel::Call&, const pb::SliceReply& reply) {
-        if (seed % 4 != 3 && seed % 3 != 0)  // these have lines without noise
-          sent_bytes[packs ? 1 : 0] += reply.packet().size();
+        sent_bytes[packs ? 1 : 0] += reply.packet().size();
       };
       expect_entries(KeyFileCursor(*exchange.pull(channel).segment),
                      keys_within(origins, exchange.options.bounds));

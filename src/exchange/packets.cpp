@@ -72,17 +72,18 @@ PacketWriter::PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec code
   if (model != nullptr && model->codes().tails) tails_.emplace(*model->codes().tails);
 }
 
-// A packed tail cannot be cut, so it goes whole even if the reader knows its start. After one that packs
-// badly, the rest of the packet is text. The last packed tail is kept only if it fitted.
+// A packed tail cannot be cut, so it goes whole even if the reader knows its start. The rest of the packet is
+// text after a tail that packs badly, and from one that would grow. The last packed tail is kept only then.
 void PacketWriter::add_rest_with_tail(Padded key, size_t known) {
-  const bool gave_up = tails_->count() > 0 && packed_tail_.empty();
-  const std::optional<size_t> head_bytes = gave_up ? std::nullopt : TailCode::split(key);
+  const std::optional<size_t> head_bytes = packed_tail_.empty() ? TailCode::split(key) : std::nullopt;
   if (!head_bytes) return add_text(key.from(known));
-  add_text(Padded(key.substr(0, *head_bytes)).from(std::min(known, *head_bytes)));
-  packed_tail_.clear();
   model_->codes().tails->pack(key, *head_bytes, packed_tail_);
-  if (!add_and_judge(*tails_, Padded(packed_tail_.view()), key.size() - std::max(known, *head_bytes)))
-    packed_tail_.clear();
+  const size_t text_bytes = key.size() - std::max(known, *head_bytes);
+  if (packed_tail_.size() > text_bytes &&
+      tails_->size() + packed_tail_.size() > kFitMarginBytes * (tails_->count() + 1))
+    return add_text(key.from(known));
+  add_text(Padded(key.substr(0, *head_bytes)).from(std::min(known, *head_bytes)));
+  if (add_and_judge(*tails_, Padded(packed_tail_.view()), text_bytes)) packed_tail_.clear();
   tail_weight_ = tails_->size() * 1000 / kWantedThousandths;
 }
 
@@ -125,6 +126,7 @@ void PacketWriter::flush() {
   flags_.clear();
   numbers_.clear();
   texts_.clear();
+  packed_tail_.clear();
   records_ = tail_weight_ = 0;
 }
 
