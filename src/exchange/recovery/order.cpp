@@ -7,17 +7,22 @@ constexpr size_t kMaxPlaneBytes = 4 << 20;
 
 }  // namespace
 
-// Huffman codes waste little on many sources in no order. Fewer bits than that call for a closer look.
+// Huffman codes waste little on sources in no order, and take a tenth of the time of the best codec.
 void OrderWriter::finish() {
-  constexpr size_t kLeastBits = 3;
+  constexpr size_t kProbeBytes = 2 << 10;
   if (low_.empty()) return;
-  std::string packed_low;
-  pack(low_.view(), Codec::kQuick, packed_low);
-  const bool has_pattern = 8 * packed_low.size() < kLeastBits * low_.size();
-  if (has_pattern && packed_low.size() >= 64) pack(low_.view(), Codec::kSmall, packed_low = {});
+  const auto probe = [&](Codec codec) {
+    std::string packed;
+    pack(low_.view().substr(0, kProbeBytes), codec, packed);
+    return packed.size();
+  };
+  const Codec codec = low_.size() <= kProbeBytes ||
+                              probe(Codec::kSmall) < std::max(probe(Codec::kHuffman), kProbeBytes / 8) * 7 / 8
+                          ? Codec::kSmall
+                          : Codec::kHuffman;
   std::string record;
-  append_varint(record, packed_low.size());
-  pack(high_.view(), has_pattern ? Codec::kQuick : Codec::kHuffman, record += packed_low);
+  pack_sized(low_.view(), codec, record);
+  pack(high_.view(), codec == Codec::kSmall ? Codec::kQuick : codec, record);
   store_(record);
   low_.clear();
   high_.clear();
