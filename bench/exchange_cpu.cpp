@@ -72,7 +72,8 @@ SourceRuns pack_run(const SortedKeys& keys, const Plan& plan, const Path& path, 
   }
   text.append(kTextPaddingBytes, '\0');
   RunPacker packer(path, {.plan = &plan}, table);
-  if (SortedBucket all{.keys = {text.data(), places}}; !keys.empty()) packer.add(all);
+  sort_keys(text.data(), places);
+  if (SortedBucket all{.text = text.data(), .keys = places}; !keys.empty()) packer.add(all);
   packer.finish();
   return open_run(path);
 }

@@ -19,15 +19,16 @@ void require(bool holds) {
 
 constexpr size_t kStretchBytes = 2 << 10;
 
-// Returns how many it found. It stops at the end of the stretch in which it passes `most`.
+// Returns how many it found. More than `most` are damage.
 [[gnu::always_inline]] inline size_t find_line_ends(text::Vectors cpu, Padded text, size_t most,
                                                     uint32_t* ends) {
   uint32_t* out = ends;
-  for (size_t first = 0; first < text.size() && out <= ends + most; first += kStretchBytes) {
+  for (size_t first = 0, count = 0; first < text.size(); first += kStretchBytes) {
     std::array<uint64_t, kStretchBytes / 64> bits;
     const size_t words = (std::min(kStretchBytes, text.size() - first) + 63) / 64;
     for (size_t at = 0; at < words; ++at)
-      bits[at] = text::Window<uint64_t>(&text[first + (64 * at)]).equal('\n');
+      count += std::popcount(bits[at] = text::Window<uint64_t>(&text[first + (64 * at)]).equal('\n'));
+    require(count <= most);
     out = cpu.list_places(bits.data(), words, out, first);
   }
   return out - ends;
@@ -90,7 +91,7 @@ void BlockIterator::unpack_columns(ByteReader body) {
 BlockIterator::Extent BlockIterator::list_rows(size_t base_bytes) {
   const size_t text_bytes = text_.size();
   text_.append(kPaddingBytes, '\0');
-  uint32_t* const ends = line_ends_.make(numbers_.size() + kStretchBytes + text::kWidth);
+  uint32_t* const ends = line_ends_.make(numbers_.size() + text::kWidth);
   Extent extent{
       text::run_on_vectors<find_line_ends>(Padded({text_.data(), text_bytes}), numbers_.size(), ends)};
   Row* const rows = rows_.make(extent.entries);

@@ -12,6 +12,8 @@
 #include <array>
 #include <bit>
 #include <numeric>
+#include <ranges>
+#include <utility>
 
 #include "text/rans.h"
 
@@ -94,34 +96,41 @@ std::array<uint16_t, kSlots> spread(std::span<const uint32_t> widths) {
   return owners;
 }
 
-void add_tables(State state, uint32_t number, Automata& all) {
-  const Automata::Member& member = all.members.back();
+uint32_t bits_for(uint32_t value) { return Automata::kSlotBits + 1 - std::bit_width(value); }
+
+void add_steps(State state, uint32_t first_state, std::vector<uint32_t>& steps) {
   std::vector<uint32_t>& widths = state.counts;
   scale_to_widths(std::span(widths).first(state.letters.size()),
                   std::reduce(widths.begin(), widths.end(), uint64_t{0}), Automata::kSlotBits);
   widths.back() = kSlots - std::reduce(widths.begin(), widths.end() - 1);
-  const auto bits_for = [](uint32_t value) { return Automata::kSlotBits + 1 - std::bit_width(value); };
-
-  std::vector<uint32_t> slots(widths.size());
-  std::exclusive_scan(widths.begin(), widths.end(), slots.begin(), 0U);
-  const auto move_of = [&](size_t at) {
-    return bits_for(widths[at]) << 28 | widths[at] << 18 | slots[at] << 9 |
-           (member.first_state + state.nexts[at]);
-  };
-  const uint32_t escape = move_of(state.letters.size());
-  for (size_t at = member.first_move + number; at < all.moves.size(); at += member.states)
-    all.moves[at] = escape;
-  for (size_t at = 0; at < state.letters.size(); ++at)
-    all.moves[member.first_move + (state.letters[at] * member.states) + number] = move_of(at);
-
   state.letters.push_back(Automata::kEscape);
-  const size_t row = (member.first_state + number) * kSlots;
-  for (uint32_t value = 0; const uint16_t owner : spread(widths)) {
+  for (const uint16_t owner : spread(widths)) {
     const uint32_t before = widths[owner]++;
-    const uint32_t next =
-        ((member.first_state + state.nexts[owner] - 1) * kSlots) + (before << bits_for(before));
-    all.values[row + slots[owner]++] = kSlots + value;
-    all.steps[row + value++] = state.letters[owner] << Automata::kLetterShift | next << 4 | bits_for(before);
+    const uint32_t next = ((first_state + state.nexts[owner] - 1) * kSlots) + (before << bits_for(before));
+    steps.push_back(state.letters[owner] << Automata::kLetterShift | next << 4 | bits_for(before));
+  }
+}
+
+void add_moves(const Automata::Member& member, std::span<const uint32_t> steps, std::span<uint32_t> moves,
+               uint16_t* values) {
+  std::vector<uint32_t> escapes(member.states);
+  for (size_t state = 0; state < member.states; ++state, steps = steps.subspan(kSlots), values += kSlots) {
+    std::array<uint16_t, Automata::kEscape + 1> widths{};
+    std::array<uint16_t, Automata::kEscape + 1> next_slots;
+    for (const uint32_t step : steps.first(kSlots)) ++widths[step >> Automata::kLetterShift];
+    for (uint32_t value = 0, slot = 0; value < kSlots; ++value) {
+      const uint32_t letter = steps[value] >> Automata::kLetterShift;
+      if (const uint32_t width = std::exchange(widths[letter], 0); width > 0) {
+        (letter == Automata::kEscape ? escapes[state] : moves[(letter * member.states) + state]) =
+            bits_for(width) << 28 | width << 18 | slot << 9 | (steps[value] >> 4) / kSlots % kSlots;
+        next_slots[letter] = std::exchange(slot, slot + width);
+      }
+      values[next_slots[letter]++] = kSlots + value;
+    }
+  }
+  for (; !moves.empty(); moves = moves.subspan(member.states)) {
+    for (size_t state = 0; state < member.states; ++state)
+      moves[state] = moves[state] != 0 ? moves[state] : escapes[state];
   }
 }
 
@@ -146,17 +155,24 @@ void Automata::add(std::string_view escape_levels, std::string_view homes, ByteR
   const size_t first_escape = first + states.size();
   add_escape_states(escape_levels, homes, states);
   require(first + states.size() <= kSlots);
-  members.emplace_back(first, first_escape, states.size(), moves.size());
-  const auto grow = [](auto& table, size_t size) { table.reserve(size), table.resize(size); };
-  grow(moves, moves.size() + (homes.size() * states.size()));
-  grow(steps, (first + states.size()) * kSlots);
-  grow(values, steps.size() + (2 * kSlots));  // an idle lane looks there
-  for (size_t number = 0; number < states.size(); ++number)
-    add_tables(std::move(states[number]), number, *this);
+  members.emplace_back(first, first_escape, states.size(), move_count);
+  move_count += homes.size() * states.size();
+  steps.reserve((first + states.size()) * kSlots);
+  for (State& state : states) add_steps(std::move(state), first, steps);
+}
+
+void Automata::make_moves() {
+  moves.resize(move_count);
+  values.resize(steps.size() + (2 * kSlots));  // an idle lane looks there
+  for (std::span<uint32_t> left = moves; const Member& member : std::views::reverse(members)) {
+    const size_t slot = member.first_state * kSlots;
+    add_moves(member, std::span(steps).subspan(slot), left.subspan(member.first_move), &values[slot]);
+    left = left.first(member.first_move);
+  }
 }
 
 size_t Automata::memory_bytes() const {
-  return std::span(moves).size_bytes() + std::span(values).size_bytes() + std::span(steps).size_bytes();
+  return (std::span(steps).size_bytes() * 3 / 2) + (sizeof(uint32_t) * move_count);
 }
 
 }  // namespace prefixsort::text

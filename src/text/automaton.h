@@ -32,9 +32,11 @@ struct Automata {
   // Reads what `train_automaton` wrote. Throws kCorrupt.
   void add(size_t letters, ByteReader& stored);
   void add(std::string_view escape_levels, std::string_view homes, ByteReader& stored);
-  size_t memory_bytes() const;
+  size_t memory_bytes() const;  // with the moves
+  void make_moves();
 
   std::vector<Member> members;
+  size_t move_count = 0;
   // For writing, by letter and state:
   //   the most bits to write:4 | the letter's slots:10 | the first of them:9 | the next state:9
   std::vector<uint32_t> moves;

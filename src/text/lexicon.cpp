@@ -43,14 +43,24 @@ std::string_view load_words(ByteReader& stored, std::vector<Word>& words) {
   return all_index_bits;
 }
 
+void Lexicon::add_class(unsigned index_bits) {
+  classes.emplace_back(classes.empty() ? 0 : classes.back().first_word + (1U << classes.back().index_bits),
+                       index_bits);
+}
+
+void Lexicon::set_symbols(std::vector<Symbol> all) {
+  symbols = std::move(all);
+  meanings.assign(1, {Meaning::kWord << 28});
+  for (const Symbol symbol : symbols) meanings.push_back(meaning_of(symbol));
+}
+
 void Lexicon::index_words() {
   std::vector<uint32_t> hashes(words.size());
   std::ranges::transform(words, hashes.begin(), &Word::hash);
   if (bodies.empty()) word_index = PerfectHash(hashes);
   bodies.assign(word_index.slots(), kFirstWordClass << kClassShift);
   // Of two words with one hash, the later and so commoner is found.
-  for (uint32_t number = kFirstWordClass, word = 0; Class & one : classes) {
-    one.first_word = word;
+  for (uint32_t number = kFirstWordClass, word = 0; const Class& one : classes) {
     const uint32_t common = one.cost_bits << kCostShift | number++ << kClassShift;
     for (size_t left = size_t{1} << one.index_bits; left > 0; --left, ++word)
       bodies[word_index.slot(hashes[word])] = common | word;
@@ -72,11 +82,7 @@ Meaning Lexicon::meaning_of(Symbol symbol) const {
 
 void Lexicon::index_symbols() {
   std::vector<uint32_t> hashes;
-  meanings.assign(1, {Meaning::kWord << 28});
-  for (const Symbol symbol : symbols) {
-    hashes.push_back(Symbol::hash_of(symbol.kind, symbol.separator));
-    meanings.push_back(meaning_of(symbol));
-  }
+  for (const Symbol symbol : symbols) hashes.push_back(Symbol::hash_of(symbol.kind, symbol.separator));
   symbol_index = PerfectHash(hashes);
   lettered.assign(symbol_index.slots(), {.separator = 1});  // no field has this
   for (uint32_t letter = symbols.size(); letter > 0; --letter) {
@@ -86,18 +92,18 @@ void Lexicon::index_symbols() {
 }
 
 Lexicon::Lexicon(ByteReader& stored) {
-  for (const uint8_t index_bits : load_words(stored, words)) classes.push_back({.index_bits = index_bits});
+  for (const uint8_t index_bits : load_words(stored, words)) add_class(index_bits);
   has_copies = stored.bytes(1)[0] != 0;
   for (Class& one : std::span(classes).first(has_copies ? classes.size() : 0))
     one.cost_bits = stored.bytes(1)[0];
   const uint64_t count = stored.varint();
   require(kFirstWordClass + classes.size() <= kMostClasses && count < Automata::kEscape);
-  while (symbols.size() < count) symbols.emplace_back(stored.varint());
-  for (Symbol& symbol : symbols)
+  std::vector<Symbol> all(count);
+  for (Symbol& symbol : all) symbol.kind = stored.varint();
+  for (Symbol& symbol : all)
     stored.bytes(symbol.separator_bytes())
         .copy(reinterpret_cast<char*>(&symbol.separator), kMostSeparatorBytes);
-  index_words();
-  index_symbols();
+  set_symbols(std::move(all));
 }
 
 void Lexicon::store(std::string& out) const {
@@ -123,8 +129,7 @@ void Lexicon::store(std::string& out) const {
 }
 
 size_t Lexicon::memory_bytes() const {
-  const auto bytes_of = [](const auto&... tables) { return (std::span(tables).size_bytes() + ...); };
-  return bytes_of(words, symbols, bodies, lettered, meanings) + word_index.memory_bytes();
+  return (2 * std::span(words).size_bytes()) + (5 * std::span(symbols).size_bytes());  // with their indexes
 }
 
 }  // namespace prefixsort::text

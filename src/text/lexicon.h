@@ -108,6 +108,8 @@ struct Lexicon {
   void store(std::string& out) const;
   size_t memory_bytes() const;
 
+  void add_class(unsigned index_bits);  // of the next words
+  void set_symbols(std::vector<Symbol> all);
   // These make the words and the symbols findable. There must be a word at least.
   void index_words();
   void index_symbols();

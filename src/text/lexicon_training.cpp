@@ -164,7 +164,7 @@ Lexicon train_lexicon(std::string_view sample, size_t most_word_bytes) {
   const uint32_t least_count = tallies.empty() ? 2 : tallies.back().weight() / 2;
   Lexicon lexicon;
   for (const WordClass& one : make_classes(tallies, least_count)) {
-    lexicon.classes.push_back({.index_bits = static_cast<uint8_t>(std::countr_zero(one.size()))});
+    lexicon.add_class(std::countr_zero(one.size()));
     lexicon.words.insert(lexicon.words.end(), one.begin(), one.end());
   }
   lexicon.index_words();

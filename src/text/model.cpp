@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "text/lexicon_training.h"
 #include "text/symbols.h"
@@ -52,9 +53,9 @@ class Trainer {
 
   // Without any, all are rare.
   void choose_symbols() {
-    lexicon_.symbols.clear();
+    lexicon_.set_symbols({});
     lexicon_.index_symbols();
-    // Of those that share a place, the commonest keeps it.
+    // A hash table, with room after its end. What finds no place is rare anyway.
     std::vector<std::pair<int32_t, Symbol>> ranked(1 << 15);
     size_t fields = 0;
     for (const std::string_view piece : pieces_) {
@@ -70,7 +71,8 @@ class Trainer {
     std::erase_if(ranked, [&](const auto& one) { return one.first < 2 + static_cast<int>(price_bits_ / 3); });
     std::ranges::sort(ranked, std::greater());
     ranked.resize(std::min<size_t>(ranked.size(), Automata::kEscape - 1));
-    for (const auto& [count, symbol] : ranked) lexicon_.symbols.push_back(symbol);
+    const auto chosen = std::views::values(ranked);
+    lexicon_.set_symbols({chosen.begin(), chosen.end()});
     lexicon_.index_symbols();
   }
 

@@ -4,7 +4,8 @@
 
 #pragma once
 
-#include <span>
+#include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 
@@ -21,8 +22,10 @@ struct Model {
   size_t memory_bytes() const;
 
   Phrases phrases;
-  Lexicon lexicon;
-  Automata automata;  // by stream
+  // Most models only unpack, so the tables for packing are made on first use.
+  mutable Lexicon lexicon;
+  mutable Automata automata;  // by stream
+  std::unique_ptr<std::once_flag> has_packed = std::make_unique<std::once_flag>();
 };
 
 // Returns the stored form of a model of about `most_bytes` or less, for texts of about `piece_bytes`.

@@ -23,6 +23,11 @@ struct Workspace {
 }  // namespace
 
 void pack_text(const Model& model, std::string_view text, Padded numbers, std::string& out) {
+  std::call_once(*model.has_packed, [&] {
+    model.lexicon.index_words();
+    model.lexicon.index_symbols();
+    model.automata.make_moves();
+  });
   Borrowed<Workspace> borrowed;
   auto& [shortened_room, symbols, coder] = *borrowed;
   append_varint(out, text.size());
