@@ -206,20 +206,23 @@ void SampleSorter::deal_again(size_t index) {
 }
 
 uint64_t SampleSorter::prefix_credit(uint64_t wanted) const {
-  constexpr uint64_t kMostSortedBytes = 96 << 20;
-  uint64_t credit = 0;
+  std::atomic<uint64_t> credit = 0;
   for (const Bucket& bucket : buckets_) credit += bucket.prefix_credit;
-  Chunk chunk(Chunk::kMinBytes);
-  uint64_t sorted_bytes = 0;
-  for (const Bucket& bucket : buckets_) {
-    if (credit >= wanted || sorted_bytes >= kMostSortedBytes) break;
-    load(chunk, bucket, bucket.lines, nullptr);
-    uint64_t proven = 0;
-    for (SortedKeyCursor keys = chunk.sort(); keys.next();)
-      proven += prefix_credit_of(keys.entry(), keys.distinguishing_bytes());
-    credit += proven - std::min(proven, bucket.prefix_credit);
-    sorted_bytes += chunk.bytes();
-  }
+  if (credit >= wanted) return credit;
+  std::atomic<size_t> next = 0;
+  Crew().run(threads_, [&] {
+    Chunk chunk(chunk_bytes_);
+    for (size_t at = next++; at < buckets_.size() && credit < wanted; at = next++) {
+      if (buckets_[at].has_one_key) continue;
+      uint64_t proven = 0;
+      StoredLineReader reader(buckets_[at].lines, nullptr);
+      for (; chunk.fill(lines_of(reader), SIZE_MAX); options_.progress(0)) {
+        for (SortedKeyCursor keys = chunk.sort(); keys.next();)
+          proven += prefix_credit_of(keys.entry(), keys.distinguishing_bytes());
+      }
+      credit += proven - std::min(proven, buckets_[at].prefix_credit);
+    }
+  });
   return credit;
 }
 

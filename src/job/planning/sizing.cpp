@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exchange/planning/sampling.h"
+#include "exchange/slice_budget.h"
 #include "job/scheduling/coverage.h"
 #include "net/network.h"
 #include "protocol/timing.h"
@@ -36,6 +37,15 @@ uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, ClusterShape cluster, b
       std::min(6 * nodes, bytes / std::max(sources * kLeastSliceBytes, kLeastRangeBytes));
   // Each range costs the leader some hundred bytes of memory.
   return std::min(std::max({uint64_t{1}, with_good_slices, to_use_every_link}), memory_bytes >> 13);
+}
+
+uint64_t wanted_credit(uint64_t source_bytes, ClusterShape cluster) {
+  constexpr uint64_t kEnoughRangesPerNode = 16;
+  constexpr uint64_t kCreditForGoodModel = 12 << 20;
+  const uint64_t slices = std::min(wanted_ranges(source_bytes * cluster.nodes, cluster.nodes, cluster),
+                                   kEnoughRangesPerNode * cluster.nodes);
+  // The plan has an eighth of the credit, and its slices at least half of that.
+  return std::max(16 * slices * kSliceCostBytes, kCreditForGoodModel);
 }
 
 uint64_t bytes_for_ranges(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing) {
@@ -99,9 +109,9 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   // Time for eight children's samples to cross a link of 10 Mbit/s.
   sizing.sampling.set_hop_ms(1000 + (sizing.ranges / 2));
 
-  // A source proves more once it is sorted, and its runs more together than apart. Both take a pass.
-  const uint64_t proven_bytes_per_ms = source_set.is_open ? 20'000 : 200'000;
-  if (tight) sizing.sampling.set_proof_ms(1000 + (bytes / std::min(sources, nodes) / proven_bytes_per_ms));
+  // A source's runs prove more together than apart, but that takes a pass over them.
+  constexpr uint64_t kMergedBytesPerMs = 200'000;
+  if (tight) sizing.sampling.set_proof_ms(1000 + (bytes / std::min(sources, nodes) / kMergedBytesPerMs));
   return sizing;
 }
 

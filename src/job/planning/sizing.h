@@ -29,6 +29,8 @@ bool serves_as(const pb::TrainModels& guess, const pb::TrainModels& wanted, cons
 
 // How many ranges suit so many front-coded bytes, if they can be paid for.
 uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, ClusterShape cluster, bool optimize_cpu = false);
+// What an open source of this size should prove, if every node has one, to pay for a good plan and model.
+uint64_t wanted_credit(uint64_t source_bytes, ClusterShape cluster);
 // What the budget leaves for a plan's splitters and ranges, and what those of this one cost at their worst.
 uint64_t bytes_for_ranges(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing);
 uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, const pb::Plan& plan,

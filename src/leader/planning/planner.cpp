@@ -92,9 +92,8 @@ void Planner::begin(const SourceSet& source_set) {
     draft.source_set.prefix_credit += job_.base->prefix_sum;
   draft.source_set.prefix_credit += job_.record.base_credit();
   draft.listed_credit = source_set.prefix_credit;
-  draft.sizing = size_job(draft.source_set, shape(), job_.record.spec().optimize_cpu());
+  size_and_train(draft);
   draft.sampling = !job_.plan && !source_set.sources.empty() && (draft.sizing.ranges > 1 || job_.base);
-  if (!draft.sampling || !awaits_sorts(draft)) size_and_train(draft);
   if (!job_.plan &&
       FewKeys::suit(job_, source_set, bytes_for_ranges(draft.source_set, shape(), draft.sizing))) {
     draft.few_keys.emplace(job_, source_set);
@@ -142,12 +141,6 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
   if (job_.record.listed_bytes() == 0)
     draft.source_set.prefix_credit +=
         sample.prefix_credit() - std::min(sample.prefix_credit(), draft.listed_credit);
-  if (awaits_sorts(draft)) {
-    const pb::TakeSample sent = draft.sizing.sampling;
-    draft.source_set.is_open = false;
-    size_and_train(draft);
-    draft.sizing.sampling = sent;
-  }
   // A job that cannot pay to find out what is new is too small to gain.
   const uint64_t free_bytes = bytes_for_ranges(draft.source_set, shape(), draft.sizing);
   if (job_.base && !has_only_changes(job_, draft.source_set) && free_bytes >= 2 * BaseProbe::kLeastBytes)

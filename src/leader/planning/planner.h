@@ -55,10 +55,6 @@ class Planner {
   void try_base(Draft& draft, const Base& base);
   void find_funds(Draft& draft, const Base& base, uint64_t wanted_bytes);
   void store(Draft& draft);
-  // The open sources have proven too little of D for a good plan.
-  static bool awaits_sorts(const Draft& draft) {
-    return draft.source_set.is_open && draft.sizing.sampling.proof_ms() > 0;
-  }
   ClusterShape shape() const;
   uint64_t most_ranges() const;
 

@@ -25,14 +25,6 @@ void OpenSources::when_closed(const pb::FileName& source, Follower then) {
   then(std::nullopt);
 }
 
-void OpenSources::hurry(const pb::FileName& source, int64_t deadline_ms) {
-  std::unique_lock lock(mutex_);
-  if (const auto found = open_.find(to_key(source)); found != open_.end()) found->second.is_hurried = true;
-  changed_.notify_all();
-  changed_.wait_for(lock, std::chrono::milliseconds(deadline_ms - steady_ms()),
-                    [&] { return !open_.contains(to_key(source)); });
-}
-
 std::shared_ptr<const SourceRuns> OpenSources::keys_to_learn(const pb::FileName& source, const Task& task) {
   for (std::unique_lock lock(mutex_); open_.contains(to_key(source));
        changed_.wait_for(lock, kTaskCheckPeriod)) {
@@ -65,7 +57,7 @@ OpenSource::OpenSource(NodeContext& node, pb::FileName name, const Task& task, p
   task.answer_early();
 }
 
-std::shared_ptr<const Plans::Loaded> OpenSource::plan(std::function<bool()> work) {
+std::shared_ptr<const Plans::Loaded> OpenSource::plan() {
   const int64_t began_ms = steady_ms();
   std::unique_lock lock(all_.mutex_);
   for (OpenSources::State& state = all_.open_.at(to_key(name_));;) {
@@ -75,8 +67,7 @@ std::shared_ptr<const Plans::Loaded> OpenSource::plan(std::function<bool()> work
     // without splitters costs a little more to serve, and one without the model much more.
     const int64_t waited_ms = steady_ms() - began_ms;
     const int64_t read_ms = began_ms - task_.began_ms;
-    if (epoch != 0 || state.is_hurried || (plan && task_.has_sequel) ||
-        waited_ms > least_wait_ms_ + (plan ? 0 : 2 * read_ms)) {
+    if (epoch != 0 || (plan && task_.has_sequel) || waited_ms > least_wait_ms_ + (plan ? 0 : 2 * read_ms)) {
       log("input_read", "in {} ms; after {} ms more, the sort goes on with {}", read_ms, waited_ms,
           epoch != 0 ? "the plan"
           : plan     ? "only the model"
@@ -89,10 +80,6 @@ std::shared_ptr<const Plans::Loaded> OpenSource::plan(std::function<bool()> work
       lock.lock();
       state.preview = std::move(preview);
       all_.changed_.notify_all();
-    } else if (work && !state.preview) {  // all links wait for the training, so it gets the core
-      lock.unlock();
-      if (!work()) work = nullptr;
-      lock.lock();
     } else {
       all_.changed_.wait_for(lock, kTaskCheckPeriod);
     }

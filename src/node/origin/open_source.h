@@ -22,8 +22,6 @@ class OpenSources {
   // Calls `then` once the source is not open, which may be at once.
   using Follower = std::function<void(const std::optional<Error>& failure)>;
   void when_closed(const pb::FileName& source, Follower then);
-  // Has the sort go on without a plan, and waits for its end until the deadline.
-  void hurry(const pb::FileName& source, int64_t deadline_ms);
   // Keys to train a model on: a preview while the sort waits for its plan, and otherwise the finished runs.
   std::shared_ptr<const SourceRuns> keys_to_learn(const pb::FileName& source, const Task& task);
   void wake();
@@ -31,7 +29,6 @@ class OpenSources {
  private:
   friend class OpenSource;
   struct State {
-    bool is_hurried = false;
     bool wants_preview = false;
     std::shared_ptr<const SourceRuns> preview;
     std::vector<Follower> followers;
@@ -52,9 +49,9 @@ class OpenSource {
   OpenSource(NodeContext& node, pb::FileName name, const Task& task, pb::SourceMetadata metadata,
              const KeyList& sample, Preview preview);
 
-  // Waits for the job's plan, and meanwhile calls `work` until that returns false. If other nodes are far
-  // behind, or the leader needs the whole sort's credit, it returns a plan without splitters, or null.
-  std::shared_ptr<const Plans::Loaded> plan(std::function<bool()> work = {});
+  // Waits for the job's plan. In a stage before the last, or if other nodes are far behind, it returns one
+  // without splitters, or null.
+  std::shared_ptr<const Plans::Loaded> plan();
 
  private:
   OpenSources& all_;

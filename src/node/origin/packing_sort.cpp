@@ -2,6 +2,7 @@
 
 #include "exchange/planning/sampling.h"
 #include "format/cdx_fold.h"
+#include "job/planning/sizing.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
 #include "sorter/sample_sorter.h"
@@ -109,8 +110,9 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
   pb::SourceMetadata metadata = describe(sorter.totals());
   KeySampler sampler(node.limits.sample_bytes);
   metadata.set_front_coded_bytes(sorter.sample(sampler.taker()));
-  constexpr uint64_t kCreditForGoodModel = 12 << 20;  // see size_job
-  metadata.set_prefix_credit(sorter.prefix_credit(kCreditForGoodModel));
+  const auto cluster = node.cluster.get();
+  const ClusterShape shape{.nodes = cluster->nodes.size(), .memory_bytes = cluster->memory_bytes};
+  metadata.set_prefix_credit(sorter.prefix_credit(wanted_credit(metadata.front_coded_bytes(), shape)));
   std::tie(*metadata.mutable_first_key(), *metadata.mutable_last_key()) =
       sorter.first_and_last_key(kNotedKeyBytes);
 

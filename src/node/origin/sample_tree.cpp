@@ -69,12 +69,10 @@ class Gathering {
 
 pb::Sample sample_source(NodeContext& node, const pb::FileName& source, const pb::TakeSample& request,
                          int64_t deadline_ms) {
-  const bool proves = request.proof_ms() > 0;
-  if (proves) node.open_sources.hurry(source, deadline_ms);
   const pb::SourceMetadata metadata = node.store.info(source).source();
   pb::Sample sample;
   sample.set_sources(1);
-  if (proves && metadata.runs() > 1)
+  if (request.proof_ms() > 0 && metadata.runs() > 1)
     sample.set_prefix_credit(
         prove_credit(node.store.open_runs(source), [&] { return steady_ms() < deadline_ms; }));
   sample.set_prefix_credit(std::max(sample.prefix_credit(), metadata.prefix_credit()));
