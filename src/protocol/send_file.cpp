@@ -3,12 +3,6 @@
 #include "format/record_file.h"
 
 namespace prefixsort {
-namespace {
-
-// A page costs half a dozen thread switches, whatever its size: see journal/data-path.md.
-constexpr uint64_t kPageBytes = 128 << 10;
-
-}  // namespace
 
 // An empty page frees the target's space at once. If it is lost, the file goes when it is stale.
 OutgoingFile::~OutgoingFile() {
@@ -22,18 +16,18 @@ OutgoingFile::~OutgoingFile() {
 // time hides a link's first burst.
 uint64_t OutgoingFile::window_bytes() const {
   const auto elapsed_ms = static_cast<uint64_t>(steady_ms() - started_ms_) + 10;
-  return std::clamp(8 * delivered_bytes_ / elapsed_ms, 2 * kPageBytes, 8 * kPageBytes);
+  return std::clamp(8 * delivered_bytes_ / elapsed_ms, 2 * page_bytes_, 8 * page_bytes_);
 }
 
 void OutgoingFile::append(std::string_view bytes) {
-  for (uint64_t at = 0; at < bytes.size(); at += kPageBytes)
-    send(size_ + at, std::string(bytes.substr(at, kPageBytes)));
+  for (uint64_t at = 0; at < bytes.size(); at += page_bytes_)
+    send(size_ + at, std::string(bytes.substr(at, page_bytes_)));
   size_ += bytes.size();
 }
 
 void OutgoingFile::send_between(const auto& file, uint64_t begin, uint64_t end) {
-  for (; begin < end; begin += kPageBytes) {
-    std::string page(std::min(kPageBytes, end - begin), '\0');
+  for (; begin < end; begin += page_bytes_) {
+    std::string page(std::min(page_bytes_, end - begin), '\0');
     file.read_at(begin, page.data(), page.size());
     send(size_ + begin, std::move(page));
   }

@@ -22,6 +22,7 @@ class OutgoingFile {
   ~OutgoingFile();
 
   uint64_t id() const { return id_; }
+  void limit_pages(uint64_t bytes) { page_bytes_ = std::min(page_bytes_, bytes); }
 
   void append(std::string_view bytes);
   void append_file(const File& file);
@@ -43,6 +44,8 @@ class OutgoingFile {
   uint32_t patience_ms_;
   Calls calls_;
   std::map<uint64_t, uint64_t> open_;  // the sizes of pages, by offset
+  // A page costs half a dozen thread switches, whatever its size: see journal/data-path.md.
+  uint64_t page_bytes_ = 128 << 10;
   uint64_t size_ = 0;
   uint64_t open_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;

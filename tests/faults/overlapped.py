@@ -14,7 +14,7 @@ from .seeded import lose_power_and_machine
 from .testbed import Testbed
 
 # A node sorts less than this in one pass.
-NODE_BYTES = 20 << 20
+NODE_BYTES = 33 << 20
 # It is in every key file's footer, so a node that cannot write it keeps its source open.
 MAGIC = "PSKF"
 

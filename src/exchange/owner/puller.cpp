@@ -141,17 +141,18 @@ bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) 
   pb::Request request;
   pb::SliceCall& slices = *request.mutable_slices();
   const Charge charge = first.charge_of(position);
+  const size_t most_bytes = std::min(window_.piece_bytes(), smooth_bytes());
   const auto add = [&](Pull& pull, size_t at) {
     const auto queued = pull.queue_.find({place_of(origin), at});
     const int kind = queued->second;
-    const double expected_bytes = window_.expected_bytes(kind);
+    const double expected_bytes = std::min(window_.expected_bytes(kind), static_cast<double>(most_bytes));
     const bool rides = !call.parts.empty();
     const Charge its = pull.charge_of(at);
     if (rides && (call.expected_bytes + expected_bytes > static_cast<double>(credit_bytes_) ||
                   its.job != charge.job || its.tag() != charge.tag()))
       return;
     const Way way{relayed, now_ms - state.relayed_since_ms < kBriefCutMs, rides,
-                  static_cast<size_t>(expected_bytes), window_.piece_bytes()};
+                  static_cast<size_t>(expected_bytes), most_bytes};
     if (!pull.pay(at, way, slices)) return;
     call.parts.push_back({&pull, at, kind, slices.slices().rbegin()->ByteSizeLong()});
     call.expected_bytes += expected_bytes;

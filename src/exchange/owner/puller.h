@@ -98,6 +98,8 @@ class Puller {
   // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
   void pump();
   bool has_room() const;
+  // As WindowSize's. But among many nodes calls are dearer than gaps, and their credit is larger.
+  size_t smooth_bytes() const { return std::max(window_.smooth_bytes(), credit_bytes_); }
   static bool is_held(const Pull& pull, int64_t now_ms) { return now_ms < pull.held_until_ms_; }
 
  private:

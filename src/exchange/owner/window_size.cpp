@@ -33,6 +33,11 @@ size_t WindowSize::piece_bytes() const {
   return std::max(kLeastPieceBytes, static_cast<size_t>(peak_bytes_per_ms_ * kLongestQueueMs / 8));
 }
 
+size_t WindowSize::smooth_bytes() const {
+  constexpr double kReplyMs = 3;
+  return std::max(kLeastPieceBytes, static_cast<size_t>(peak_bytes_per_ms_ * kReplyMs));
+}
+
 int64_t WindowSize::lapse_ms() const {
   return took_ms_.samples == 0 ? 5 * kLateMs : std::max(kLateMs, static_cast<int64_t>(3 * took_ms_.value));
 }

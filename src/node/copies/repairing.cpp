@@ -15,6 +15,10 @@ pb::Receipt send_draft(NodeContext& node, const Draft& draft, const pb::FileName
                        Charge charge, const Task& task, bool is_parcel) {
   Holding::before_wait(Rank::kSyncing);
   OutgoingFile upload(node.network, target, charge, [&] { task.check(target); });
+  if (name.kind() == pb::KIND_RECOVERY) {  // it shares the links with slices
+    const auto lock = node.puller.lock();
+    upload.limit_pages(node.puller.smooth_bytes());
+  }
   upload.append_key_file(*medium_of(File::open(draft.path())));
   pb::Receipt receipt = upload.seal(name, is_parcel);
   receipt.mutable_info()->MergeFrom(read_metadata(KeyFile(File::open(draft.path()))));

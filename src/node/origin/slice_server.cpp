@@ -196,8 +196,11 @@ pb::SliceReply SliceServer::answer(const pb::SliceRequest& request, uint64_t job
   std::string& packet = *reply.mutable_packet();
   packet.erase(0, request.from_byte());
   if (request.most_bytes() != 0 && packet.size() > request.most_bytes()) {
-    reply.set_bytes_left(static_cast<uint32_t>(packet.size() - request.most_bytes()));
-    packet.resize(request.most_bytes());
+    // Pieces of one size fill the links best.
+    const size_t pieces = 1 + ((packet.size() - 1) / request.most_bytes());
+    const size_t piece_bytes = 1 + ((packet.size() - 1) / pieces);
+    reply.set_bytes_left(static_cast<uint32_t>(packet.size() - piece_bytes));
+    packet.resize(piece_bytes);
   }
   return reply;
 }
