@@ -23,6 +23,8 @@ class SampleSpacer {
 
  private:
   void pick(std::string_view key) {
+    // Each sequence has its own phase, or like ones would all pick their keys at the same places.
+    if (due_bytes_ == 0) passed_bytes_ += checksum(key) % step_bytes_;
     const uint64_t weight_bytes = passed_bytes_ - (passed_bytes_ % step_bytes_);
     if (take_) take_(key, std::max<uint64_t>(weight_bytes, 1));
     passed_bytes_ -= weight_bytes;
@@ -31,7 +33,7 @@ class SampleSpacer {
 
   TakeSampleKey take_;
   uint64_t step_bytes_;
-  uint64_t passed_bytes_ = step_bytes_ / 2;  // a key stands for half a step on each side
+  uint64_t passed_bytes_ = 0;
   uint64_t due_bytes_ = 0;
 };
 
