@@ -82,6 +82,7 @@ void check_tmpfs_contents(NodeContext& node, uint64_t job, const pb::SortSplits&
 
 Shares::Shares(const pb::SortSplits& command) : count(std::max(1U, command.split_count())) {
   for (const uint64_t split : to_ids(command.splits())) numbers.push_back(split % count);
+  if (command.split_count() == 0) numbers = {0};  // a load takes all of a node's files
 }
 
 // Each file needs no check after it is read: if it changes meanwhile, it has the base's digest only if the
