@@ -65,7 +65,7 @@ inline void mark(const char* text, const Marks marks) {
 #pragma unroll
   for (const Mark row : {kDigit, kSmall, kCapital, kHexLetter, kPercent, kLineEnd})
     marks.set(row, marks.chunks, 0);
-  Track escape, digit, small, letter, line_end, two_digits, four_digits, changes;
+  Track escape, digit, small, letter, line_end, two_digits, four_digits, ten_digits, changes;
   for (size_t chunk = 0; chunk < marks.chunks; chunk += kChunks) {
     // An escape such as %20 is a separator.
     const Bits hex = marks.get(kDigit, chunk) | marks.get(kHexLetter, chunk);
@@ -79,15 +79,23 @@ inline void mark(const char* text, const Marks marks) {
     line_end = marks.get(kLineEnd, chunk);
     const Bits inside = digit.now | letter.now;
     changes = (letter.earlier() & digit.now) | (digit.earlier() & letter.now) | (small.earlier() & capital);
+    // A number of 10 to 14 digits, such as a timestamp, is cut before its last six.
+    two_digits = digit.now & digit.earlier();
+    four_digits = two_digits.now & two_digits.earlier(2);
+    ten_digits = four_digits.now & four_digits.earlier(4) & two_digits.earlier(8);
+    const Bits long_number = ten_digits.now & ten_digits.earlier(5);
+    const auto later_digit = [&](unsigned by) {
+      return digit.now >> by | marks.get(kDigit, chunk + 1) << (64 - by);
+    };
+    Bits last_six = four_digits.earlier() & digit.now & ~later_digit(6);
+#pragma unroll
+    for (unsigned by = 1; by < 6; ++by) last_six &= later_digit(by);
     const Bits starts = ((inside | escape.now) & ~(digit.earlier() | letter.earlier())) | changes.now |
-                        line_end.earlier() | escape.earlier(3);
+                        line_end.earlier() | escape.earlier(3) | last_six;
     const auto halves = __builtin_bit_cast(Vector, starts);  // a start in each keeps bodies short
     marks.set(kStart, chunk, __builtin_bit_cast(Bits, __builtin_elementwise_max(halves, Vector(1))));
     marks.set(kInside, chunk, inside);
 
-    two_digits = digit.now & digit.earlier();
-    four_digits = two_digits.now & two_digits.earlier(2);
-    const Bits long_number = four_digits.now & four_digits.earlier(4) & two_digits.earlier(8);
     // A sum carries a bit on to the end of the digits and letters in which it lies.
     const Bits after_change = changes.earlier() & inside;
     const Bits second_change = changes.now & (((inside + after_change) ^ inside) | after_change);
@@ -115,6 +123,7 @@ inline size_t split_number(const Marks& marks, size_t at, uint64_t digit, unsign
   if (long_ones == 0) return at + run_size;
   at += std::countr_zero(long_ones);
   const size_t end = at + std::countr_one(digit >> std::countr_zero(long_ones));
+  fill(marks[kStart], at + 1, end - at - 1, false);
   while (end - at >= kLongNumberDigits) set(marks[kStart], at += std::min<size_t>(end - at - 6, 8));
   return end;
 }
