@@ -150,7 +150,7 @@ class TestExchange {
 
   // Gives each source one packed run in place of its others, and chooses a range. Some sources forget where
   // their slice lies, as after a restart.
-  void pack_runs(const Origins& origins, KeyList splitters) {
+  void pack_runs(const Origins& origins, KeyList splitters, bool some_forget = true) {
     Plan plan{pb::SharedPlan()};
     plan.splitters = std::move(splitters);
     plan.packing = options.packing;
@@ -165,7 +165,8 @@ class TestExchange {
       packer.finish();
       sources[at].clear();
       sources[at].push_back(open(path));
-      if (const auto slice = table.find(plan, range); slice && at % 4 != 3) options.stored[at] = *slice;
+      if (const auto slice = table.find(plan, range); slice && !(some_forget && at % 4 == 3))
+        options.stored[at] = *slice;
     }
   }
 
