@@ -16,6 +16,8 @@ constexpr double kLeastExcessBytes = 1 << 20;
 // A move must narrow the gap between its two nodes even if its size has been guessed too low.
 constexpr double kSizeMargin = 1.25;
 constexpr size_t kMostStrangers = 256;
+// In one plan. Each takes a pass over the node's files, of which a deep table has thousands.
+constexpr unsigned kMostMovesFromNode = 64;
 
 // The files on one node that move together, since they rest on one whole file.
 struct Family {
@@ -40,6 +42,11 @@ class Planner {
     mean_ /= static_cast<double>(std::max<size_t>(1, by_bytes_.size()));
   }
 
+  bool is_uneven() const {
+    return !by_bytes_.empty() && (is_above(by_bytes_.rbegin()->first, kBeginAbove) ||
+                                  is_below(by_bytes_.begin()->first, kBeginBelow));
+  }
+
   MovePlan plan(bool begun) {
     if (by_bytes_.empty()) return {};
     std::set<NodeId> too_close;
@@ -54,9 +61,7 @@ class Planner {
     }
     MovePlan plan;
     const size_t parting_moves = moves_.size();
-    if (begun || is_above(by_bytes_.rbegin()->first, kBeginAbove) ||
-        is_below(by_bytes_.begin()->first, kBeginBelow))
-      even_out();
+    if (begun || is_uneven()) even_out();
     plan.evens_out = moves_.size() > parting_moves;
     plan.moves = std::move(moves_);
     return plan;
@@ -201,10 +206,11 @@ class Planner {
   void even_out() {
     std::map<NodeId, std::vector<Family>> families;
     std::set<std::pair<double, NodeId>> givers = by_bytes_;
+    std::vector<unsigned> moves(bytes_.size());
     while (!givers.empty() && givers.rbegin()->first > mean_) {
       const NodeId node = givers.extract(std::prev(givers.end())).value().second;
       if (!families.contains(node)) families[node] = families_on(node);
-      if (lighten(node, families[node])) {
+      if (lighten(node, families[node]) && ++moves[node] < kMostMovesFromNode) {
         givers.emplace(bytes_[node], node);
       } else {
         families.erase(node);
@@ -224,6 +230,10 @@ class Planner {
 };
 
 }  // namespace
+
+bool is_uneven(const World& world, const FileIndex& index) {
+  return Planner(world, index, {}, {}).is_uneven();
+}
 
 MovePlan plan_moves(const World& world, const FileIndex& index, const LiveFiles& live,
                     const std::set<NodeId>& resting, bool begun) {

@@ -25,6 +25,9 @@ struct MovePlan {
   bool evens_out = false;
 };
 
+// Whether some node's stored bytes are far from the mean.
+bool is_uneven(const World& world, const FileIndex& index);
+
 // First the moves that take copies apart, and then those that even out the stored bytes. These begin only
 // if some node is far from the mean, or if they have `begun`. Each lessens the sum of the squares of the
 // nodes' bytes, so they come to an end. Only files with just two copies move, and none to a `resting` node.

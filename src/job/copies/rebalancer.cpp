@@ -46,6 +46,9 @@ void Rebalancer::plan() {
   }
   if (planned_world_ == world_.version && planned_files_ == index_.version()) return;
   planned_world_ = world_.version;
+  planned_files_ = index_.version();
+  next_plan_ms_ = world_.now_ms + kMoveDelayMs;
+  if (!evening_out_ && !is_uneven(world_, index_) && tables_.are_apart()) return;
   const LiveFiles live = tables_.live_files();
   // A plan takes a few microseconds a file.
   next_plan_ms_ = world_.now_ms + std::max(kMoveDelayMs, std::ssize(live) / 4);

@@ -19,6 +19,7 @@ class Rebalancer {
     std::function<bool(uint64_t job)> is_in_use;  // a running job counts on where its files are
     std::function<void(uint64_t job, NodeCommand)> run;
     std::function<void(uint64_t job, const std::vector<PlacedFile>&)> remove;  // from the index, at once
+    std::function<bool()> are_apart = [] { return false; };  // all copies; it is much cheaper than a plan
   };
   Rebalancer(const World& world, const FileIndex& index, Tables tables)
       : world_(world), index_(index), tables_(std::move(tables)) {}

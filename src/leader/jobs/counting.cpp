@@ -3,6 +3,7 @@
 #include <set>
 
 #include "leader/jobs/closing.h"
+#include "leader/jobs/fleeting.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -200,8 +201,9 @@ Charge clearing_charge(const pb::JobRecord& job) {
 void store_report(LeaderContext& context, pb::Report report, Charge charge) {
   add_closing(context, report, charge.job);
   add_bookkeeping(report, context.host.self, context.host.meter().take_bookkeeping(charge.job));
-  context.records.write(Records::Change().put_report(charge.job, report).drop("closing", charge.job), charge);
-  store_closing(context, charge);
+  store_progress(context.records, context.records.job(charge.job),
+                 Records::Change().put_report(charge.job, report).drop("closing", charge.job), charge);
+  if (!is_fleeting(context.records.job(charge.job))) store_closing(context, charge);
 }
 
 void store_bookkeeping(LeaderContext& context, Charge charge) {

@@ -81,6 +81,7 @@ void add_shortfall(NodeRegistry& registry, uint64_t load, const pb::Dataset& dat
 JobQueue::JobQueue(LeaderContext& context, TableManager& tables) : context_(context), tables_(tables) {
   for (const pb::JobRecord* record : oldest_first(context.records)) {
     last_sequence_ = record->sequence();
+    if (record->state() <= pb::JOB_QUEUED && is_fleeting(*record)) lost_.push_back(record->id());
     if (record->state() == pb::JOB_LOADING) loading_.insert(record->id());
     if (record->state() == pb::JOB_QUEUED) open_.push_back({record->id(), true});
   }
@@ -181,7 +182,7 @@ void JobQueue::start(Open& open) {
       record.mutable_spec()->mutable_layout()->set_part_bytes(
           context_.records.job(base).spec().layout().part_bytes());
   }
-  if (stores_base_with_plan(spec)) {
+  if (stores_base_with_plan(spec) || is_fleeting(record)) {
     context_.records.amend(Records::Change().put_job(record));
   } else if (is_changed) {
     context_.records.write(Records::Change().put_job(record), {open.job, Counter::kSort});
@@ -279,6 +280,10 @@ bool JobQueue::is_abandoned(uint64_t load, int64_t now_ms) const {
 }
 
 void JobQueue::advance(int64_t now_ms) {
+  for (const uint64_t job : std::exchange(lost_, {})) {
+    if (context_.records.job(job).state() <= pb::JOB_QUEUED)
+      end_unstarted(job, pb::JOB_FAILED, "the leader changed");
+  }
   open_.remove_if([&](const Open& open) {
     if (!open.run || !open.run->over()) return false;
     context_.memory.release(open.job);
@@ -374,6 +379,8 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   record.set_loading_for(request.spec().table());
   record.set_is_append(request.spec().has_append());
   *record.mutable_loader_patience() = request.patience();
+  if (record.is_append())
+    record.mutable_loader_patience()->set_yields(!request.spec().append().posts().empty());
   check_on_arrival(context_.records, request.spec());
   check_expected_version(record, request.spec());
   context_.memory.admits(request.spec(), context_.memory.job_bytes(0));
@@ -485,6 +492,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   if (find_view(context_.records, spec.table()))
     fail(Fault::kTaken, "{} is a view; write to one of its tables", spec.table());
   if (spec.layout().part_bytes() == 0 && !spec.merge()) fail(Fault::kUsage, "--part-size must be above 0");
+  if (std::ranges::count(lost_, job) > 0) fail(Fault::kFailed, "the leader changed");
   const bool upload = context_.records.jobs().contains(job);  // of input, or of removals
   if (!upload && (request.has_upload() || !spec.removals_digest().empty()))
     fail(Fault::kFailed,
@@ -492,7 +500,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
-  record.clear_loader_patience();
+  if (!is_fleeting(record)) record.clear_loader_patience();
   record.set_nodes(static_cast<uint32_t>(context_.registry.world().nodes.size()));
   try {
     choose_input(record, upload);
@@ -527,9 +535,9 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     // The bound has room for a short list, which then needs no write of its own.
     constexpr size_t kShortBytes = 512;
     if (request.upload().ByteSizeLong() + request.files().ByteSizeLong() > kShortBytes)
-      context_.records.write(std::exchange(change, {}), {job, Counter::kLoad});
+      store_progress(context_.records, record, std::exchange(change, {}), {job, Counter::kLoad});
   }
-  context_.records.write(change.put_job(record), {job, Counter::kSort});
+  store_progress(context_.records, record, change.put_job(record), {job, Counter::kSort});
   loading_.erase(job);
   tables_.unpin(job);
   open_.push_back({.job = job});

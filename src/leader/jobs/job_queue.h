@@ -92,6 +92,7 @@ class JobQueue {
   LastCounts last_counts_{context_};
   std::list<Open> open_;
   std::set<uint64_t> loading_;
+  Ids lost_;                            // the fleeting jobs of an earlier leader, until they are ended
   std::map<uint64_t, Loader> loaders_;  // their clients
   std::map<uint64_t, LoadChecks> load_checks_;
   std::list<Watcher> watchers_;

@@ -104,6 +104,7 @@ void JobRun::record_crashes() {
 void JobRun::confirm() {
   phase_ = Phase::kConfirming;
   file_list_.collect(machine_.sources());
+  context_.inventories.refresh(context_.inventories.nodes_with_gaps(), job_.charge(), [] {});
   collect_counts(context_, record_, job_.charge(), false, job_.until_verdict.bind([this](const Round& round) {
     merge_counts(report_, round);
     context_.inventories.refresh(context_.registry.nodes_in_doubt(round.answers), job_.charge(),
@@ -194,6 +195,7 @@ void JobRun::commit(const Scheduler& scheduler) {
   matches.describe(report_);
   if (base_files && record_.spec().merge()) matches.add_reused(*base_files);
   Records::Change change;
+  if (is_fleeting(record_)) change.put("plan", record_.id(), *job_.plan);
   const auto pay = [&](uint64_t bytes) { return job_.budget.pay(bytes * (job_.keepers + 2)); };
   change.put("manifest", record_.id(), make_layer(std::move(result.manifest), *job_.plan, under_gaps, pay));
   if (job_.base && uses_base()) {

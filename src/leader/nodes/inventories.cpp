@@ -7,7 +7,10 @@ namespace prefixsort {
 void Inventories::catch_up(NodeId node, uint64_t version, uint64_t news_version) {
   Node& state = nodes_[node];
   // A running task's changes are fetched when it ends, and charged to its job. Damage cannot wait for that.
-  const bool behind = news_version > state.version || (version > state.version && state.changes_due == 0);
+  const bool job_will_ask =
+      state.changes_due > 0 ||
+      (!state.ahead.empty() && std::ranges::count(open_jobs_, std::get<0>(state.ahead.rbegin()->second)) > 0);
+  const bool behind = news_version > state.version || (version > state.version && !job_will_ask);
   if (state.asking || (world_.up(node) && !behind)) return;
   state.next_charge = world_.up(node) && loading_job_ != 0 ? Charge{loading_job_, Counter::kLoad} : Charge();
   ask(node);
@@ -55,7 +58,8 @@ void Inventories::ask_for_page(NodeId node) {
     if (!nodes_[node].waiting.empty()) ask(node);
     for (const Done& done : served) done();
   };
-  calls_.call_with_retry(node, request, state.next_charge, answered);
+  if (state.version == 0) return calls_.call_with_retry(node, request, state.next_charge, answered);
+  calls_.call_in_bundle(node, request, state.next_charge, answered);
 }
 
 void Inventories::take(NodeId node, const pb::Inventory& inventory) {
@@ -132,16 +136,25 @@ void Inventories::close_gap(Node& state) {
 
 // Several nodes store files on one, so its receipts come in any order. The version rises only as far as none
 // is missing, so a receipt can never hide a removal or undo one. The last order to end has any gap listed.
-bool Inventories::take_receipt(const pb::Receipt& receipt) {
+bool Inventories::take_receipt(const pb::Receipt& receipt, bool lists_later) {
   if (!world_.up(receipt.node()) || receipt.incarnation() != calls_.session(receipt.node()).incarnation)
     return false;
   Node& state = nodes_[receipt.node()];
   if (receipt.version() <= state.version) return true;
-  if ((state.asking || receipt.version() != state.version + 1) && state.changes_due == 0) return false;
+  const bool may_leave_gap = lists_later || state.changes_due > 0;
+  if ((state.asking || receipt.version() != state.version + 1) && !may_leave_gap) return false;
   state.ahead[receipt.version()] = to_key(receipt.info().name());
   if (!state.asking) close_gap(state);
   add_file(receipt.node(), receipt.info());
-  return state.ahead.empty() || state.changes_due > 0;
+  return state.ahead.empty() || may_leave_gap;
+}
+
+std::vector<NodeId> Inventories::nodes_with_gaps() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (!nodes_[node].ahead.empty()) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 void Inventories::refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {

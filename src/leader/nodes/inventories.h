@@ -40,8 +40,9 @@ class Inventories {
   void forget(NodeId node);
   // Counts the orders under way that change the node's files, and will have them listed.
   void expect_changes(NodeId node, int orders);
-  // False if the node must be asked after all.
-  bool take_receipt(const pb::Receipt& receipt);
+  // False if the node must be asked after all. A job that `lists_later` does that with its last check.
+  bool take_receipt(const pb::Receipt& receipt, bool lists_later = false);
+  std::vector<NodeId> nodes_with_gaps() const;
   // Learns what has changed on these nodes. One that does not answer is declared lost.
   void refresh(const std::vector<NodeId>& nodes, Charge charge, Done done);
   // Whether its counts show that the node holds just what it has listed.

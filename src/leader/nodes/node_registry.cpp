@@ -300,7 +300,9 @@ void NodeRegistry::take_outcome(NodeId owner, const pb::RangeOutcome& range, Out
   if (!range.error().empty() && fault == Fault::kCancelled && range.has_spending()) changed.clear();
   if (range.has_culprit()) changed.insert(outcome.culprit = range.culprit());
   for (const pb::Receipt& receipt : range.receipts()) {
-    if (inventories_.take_receipt(receipt)) changed.erase(receipt.node());
+    // Holders merge deltas as they store them, which always leaves gaps.
+    if (inventories_.take_receipt(receipt, receipt.info().segment().has_parent()))
+      changed.erase(receipt.node());
   }
 }
 

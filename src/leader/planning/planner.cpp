@@ -229,7 +229,7 @@ void Planner::store(Draft& draft) {
   Records::Change change;
   change.put("plan", job, *draft.plan).put_report(job, job_.report);
   if (stores_base_with_plan(job_.record.spec())) change.put_job(job_.context.records.job(job));
-  job_.context.records.write(change, job_.charge());
+  if (!is_fleeting(job_.record)) job_.context.records.write(change, job_.charge());
   memory.reserve(job, bytes);
   job_.plan = std::move(draft.plan);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/planning/sizing.h"
+#include "leader/jobs/fleeting.h"
 #include "leader/planning/base_probe.h"
 #include "leader/planning/base_proof.h"
 #include "leader/planning/few_keys.h"

@@ -58,7 +58,12 @@ TableManager::TableManager(LeaderContext& context)
                          if (has(job)) kept(job).recount_due = true;
                          context_.registry.run(job, std::move(command), scope_, "move_failed");
                        },
-                   .remove = std::bind_front(&TableManager::remove, this)}) {
+                   .remove = std::bind_front(&TableManager::remove, this),
+                   .are_apart =
+                       [this] {
+                         return std::ranges::all_of(
+                             kept_, [](auto& one) { return one.second.repairer.health().not_apart == 0; });
+                       }}) {
   for (const std::string_view kind : {"manifest", "chunks"}) {
     for (const uint64_t job : context.records.jobs_with(kind)) pin(job);
   }

@@ -97,7 +97,9 @@ void Appender::commit(ClusterClient& client, const QueueName& name, Posts& group
     pb::Posts posts;
     for (const Post& post : group) *posts.add_posts() = post.request->append().post();
     try {
-      Upload upload(client, append_spec(name.first, name.second), nullptr, options);
+      pb::JobSpec spec = append_spec(name.first, name.second);
+      *spec.mutable_append() = posts;  // which makes it fleeting: see leader/jobs/fleeting.h
+      Upload upload(client, spec, nullptr, options);
       upload.store_lines(
           [&, next = group.begin()]() mutable {
             std::string lines;
