@@ -392,9 +392,10 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kSortSplits:
       if (const std::string& plan = request->sort_splits().early_plan(); !plan.empty())
         context_.plans.put(job, 0, plan);
-      sorting_.post([=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
-        sort(call, request->sort_splits(), task);
-      });
+      (is_small_sort(context_.limits, request->sort_splits()) ? small_sorting_ : sorting_)
+          .post([=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
+            sort(call, request->sort_splits(), task);
+          });
       return true;
     case pb::Request::kDigestSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job)] {

@@ -88,6 +88,7 @@ class Node {
   Workers planning_{kJobsAtOnce};  // waits for its parent's plan
   Workers records_{1};
   Workers configuring_{1};
+  Workers small_sorting_{1, kJobNiceness};
   Workers sorting_{1, kJobNiceness};  // ends first, since the end of a sort posts work to the others
 };
 

@@ -156,11 +156,13 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   SourceDigester digester(node, command, pieces, reading);
   const uint64_t free_bytes = usable_memory_bytes();
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
-  SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
-  trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
+  const bool is_small = is_small_sort(node.limits, command);
+  SortMemory::Token memory = is_small ? node.sort_memory.take_any([&] { task.check(); }).token
+                                      : node.sort_memory.take([&] { task.check(); });
+  if (!is_small) trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
   std::optional<Sieve> sieve;
-  uint64_t memory_bytes = node.limits.sort_bytes;
-  unsigned threads = node.limits.threads;
+  uint64_t memory_bytes = is_small ? node.limits.beside_sort_bytes : node.limits.sort_bytes;
+  unsigned threads = is_small ? 1 : node.limits.threads;
   if (kept != nullptr) {
     const auto check = [&] { task.check(); };
     if (const uint64_t bytes = Sieve::memory_bytes(kept->header().entries());
@@ -316,6 +318,12 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
 }
 
 }  // namespace
+
+bool is_small_sort(const Limits& limits, const pb::SortSplits& command) {
+  constexpr uint64_t kLeastSortBytes = 16 << 20;
+  return command.has_chunks() && command.later_night() && !command.has_removals() &&
+         limits.beside_sort_bytes >= std::max(kLeastSortBytes, 4 * command.expected_bytes());
+}
 
 void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
   task.check();
