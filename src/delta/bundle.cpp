@@ -31,6 +31,30 @@ class PartMedium : public Medium {
   Extent extent_;
 };
 
+// A key file ends with all that opening it takes, which would be a dozen small reads.
+class TailedMedium : public Medium {
+ public:
+  explicit TailedMedium(std::unique_ptr<Medium> whole) : whole_(std::move(whole)), size_(whole_->size()) {
+    tail_.resize(std::min(size_, kHeldTailBytes));
+    whole_->read_at(size_ - tail_.size(), tail_.data(), tail_.size());
+  }
+
+  const Path& path() const override { return whole_->path(); }
+  uint64_t size() const override { return size_; }
+  void read_at(uint64_t offset, char* out, size_t size) const override {
+    if (offset < size_ - tail_.size()) return whole_->read_at(offset, out, size);
+    require_within(*this, offset, size);
+    tail_.copy(out, size, offset - (size_ - tail_.size()));
+  }
+  void append(std::string_view /*bytes*/) override { invariant(false, "a stored file is only read"); }
+  std::unique_ptr<Medium> release() { return std::move(whole_); }
+
+ private:
+  std::unique_ptr<Medium> whole_;
+  uint64_t size_;
+  std::string tail_;
+};
+
 class StringMedium : public Medium {
  public:
   explicit StringMedium(std::string& bytes) : bytes_(bytes) {}
@@ -63,7 +87,7 @@ void write_bundle(const std::map<uint64_t, std::string>& members, File out) {
 }
 
 std::unique_ptr<Medium> open_member(File file, uint64_t id) {
-  std::unique_ptr<Medium> medium = medium_of(std::move(file));
+  auto medium = std::make_unique<TailedMedium>(medium_of(std::move(file)));
   const RecordFile bundle(*medium);
   if (bundle.footer().slots[list_of(Section::kMetadata)] > 0) return medium;
   const std::string record = bundle.record(list_of(Section::kParts), 0);
@@ -71,7 +95,8 @@ std::unique_ptr<Medium> open_member(File file, uint64_t id) {
   for (uint64_t number = 0; !ids.done(); ++number) {
     if (take_record<uint64_t>(ids) != id) continue;
     const Slot slot = bundle.slot(list_of(Section::kOrder), number);
-    return medium_within(std::move(medium), {slot.offset, slot.offset + slot.bytes});
+    return std::make_unique<TailedMedium>(
+        medium_within(medium->release(), {slot.offset, slot.offset + slot.bytes}));
   }
   fail(Fault::kCorrupt, "{} does not hold the keys that its name stands for", medium->path().string());
 }

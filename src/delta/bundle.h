@@ -15,7 +15,9 @@ namespace prefixsort {
 // The store links it under the name of each member, so the file system keeps it until the last has gone.
 void write_bundle(const std::map<uint64_t, std::string>& members, File out);
 
-// The member with this id if the file is a bundle, and otherwise all of the file. Throws kCorrupt.
+// The member with this id if the file is a bundle, and otherwise all of the file. Its end stays in memory.
+// Throws kCorrupt.
+constexpr uint64_t kHeldTailBytes = 4 << 10;
 std::unique_ptr<Medium> open_member(File file, uint64_t id);
 
 // For a key file that is a stretch of something larger.

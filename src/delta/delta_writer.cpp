@@ -6,6 +6,8 @@
 namespace prefixsort {
 namespace {
 
+constexpr uint64_t kWorthPackingBytes = 1 << 10;
+
 uint64_t bytes_before(const Segment& segment, uint64_t ordinal) {
   if (segment.has_positions()) return SegmentSeeker(segment).position_of(ordinal);
   uint64_t bytes = 0;
@@ -18,7 +20,9 @@ uint64_t bytes_before(const Segment& segment, uint64_t ordinal) {
 
 DeltaWriter::DeltaWriter(std::unique_ptr<Medium> out, const Segment& base, const Bounds& bounds,
                          uint64_t ordinal, uint64_t added_bytes)
-    : base_(base), file_(std::move(out), {}, base.model_for_new_layers(added_bytes)) {
+    : base_(base),
+      file_(std::move(out), {.codec = added_bytes < kWorthPackingBytes ? Codec::kNone : Codec::kQuick},
+            base.model_for_new_layers(added_bytes)) {
   if (ordinal == 0) return;
   cut_below_ = bounds.from;
   edits_.remove(ordinal, bytes_before(base, ordinal));

@@ -19,6 +19,7 @@ bool Excerpt::read(const Segment& base, const SpillBuffer& added, const Removals
   });
   const auto take = [&](std::string_view key, SegmentSeeker::Ordinals repeats) {
     ordinal = std::max(ordinal + kNeighbours, repeats.begin) - kNeighbours;
+    if (!first_ordinal_) first_ordinal_ = entry_ordinal = ordinal;
     for (uint64_t count = 0; ordinal < std::min(repeats.end + kNeighbours, base.keys()); ordinal += count) {
       const bool is_key = repeats.begin <= ordinal && ordinal < repeats.end;
       count = is_key ? repeats.end - ordinal : 1;
@@ -33,7 +34,9 @@ bool Excerpt::read(const Segment& base, const SpillBuffer& added, const Removals
     return found < base.keys() ? std::optional<std::string>(seeker.key_at(found)) : std::nullopt;
   };
 
-  take({}, {0, 0});
+  // The base's edges are those of its input, before -u.
+  const bool knows_edges = base.metadata().read().keys() == base.keys();
+  if (!knows_edges) take({}, {0, 0});
   KeyRecordCursor additions(added);
   bool has_added = additions.next();
   std::optional<std::string> suspect = find_suspect(from);
@@ -48,7 +51,9 @@ bool Excerpt::read(const Segment& base, const SpillBuffer& added, const Removals
       has_added = additions.next();
     }
   }
-  take({}, {base.keys(), base.keys()});
+  if (!knows_edges) take({}, {base.keys(), base.keys()});
+  has_last_ = std::exchange(ordinal, base.keys()) == base.keys();
+  first_ordinal_ = first_ordinal_.value_or(ordinal);
   entries.finish();
   keys_.seal();
   gaps_.seal();
@@ -67,6 +72,8 @@ void Excerpt::extend_to_base(const Segment& base, pb::SegmentMetadata& metadata)
     totals->set_keys(totals->keys() + whole.kept().keys() - before.kept().keys());
     totals->set_bytes(totals->bytes() + whole.kept().bytes() - before.kept().bytes());
   }
+  if (first_ordinal_ != 0) *metadata.mutable_first() = whole.first();
+  if (!has_last_) *metadata.mutable_last() = whole.last();
   metadata.set_distinct_keys(metadata.distinct_keys() + whole.distinct_keys() - before.distinct_keys());
   const uint64_t other_prefixes = kept_prefix_sum(whole).value_or(0) - before.prefix_sum();
   metadata.set_prefix_sum(metadata.prefix_sum() + other_prefixes);

@@ -6,9 +6,9 @@
 
 namespace prefixsort {
 
-// The keys of a base that a night may change, with two more on each side of each, and the first and last two.
-// A distinguishing prefix depends only on a key's neighbours, so the night changes D, the totals and the
-// edges of this *excerpt* just as it does those of the whole base. See journal/key-file-5.md.
+// The keys of a base that a night may change, with two more on each side of each. A distinguishing prefix
+// depends only on a key's neighbours, so the night changes D and the totals of this *excerpt* just as it does
+// those of the whole base. See journal/key-file-5.md.
 class Excerpt {
  public:
   explicit Excerpt(Scratch& scratch) : keys_(scratch), gaps_(scratch) {}
@@ -24,7 +24,10 @@ class Excerpt {
   class Cursor {
    public:
     Cursor(const Excerpt& excerpt, DeltaWriter& delta)
-        : keys_(excerpt.keys_), gaps_(excerpt.gaps_), delta_(delta) {}
+        : keys_(excerpt.keys_),
+          gaps_(excerpt.gaps_),
+          delta_(delta),
+          gap_(excerpt.first_ordinal_.value_or(0)) {}
     bool next();
     const Entry& entry() const { return keys_.entry(); }
 
@@ -32,12 +35,14 @@ class Excerpt {
     KeyRecordCursor keys_;
     SpillBuffer::Reader gaps_;
     DeltaWriter& delta_;
-    uint64_t gap_ = 0;
+    uint64_t gap_;
   };
 
  private:
   SpillBuffer keys_;
   SpillBuffer gaps_;  // after each entry
+  std::optional<uint64_t> first_ordinal_;
+  bool has_last_ = false;  // of the base's keys
 };
 
 // D of the keys that the segment holds, if it knows that. Its `prefix_sum` is that of its input, before -u.

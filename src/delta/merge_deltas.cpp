@@ -108,7 +108,10 @@ void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std:
     merged.set_parent_digest(lower.parent_digest());
     merged.mutable_change()->set_from(std::string(std::max(merged.change().from(), lower.change().from())));
   }
-  KeyFileWriter file(std::move(out), {.start_sync = true}, below->model_for_new_layers(text_bytes / 3 * 2));
+  // A tiny one is soon merged again, and every look-up reads all of it.
+  const Codec codec = text_bytes < 16 << 10 ? Codec::kFast : Codec::kQuick;
+  KeyFileWriter file(std::move(out), {.codec = codec, .start_sync = true},
+                     below->model_for_new_layers(text_bytes / 3 * 2));
   const uint64_t grown_bytes = Composer(files, file).write(merged.kept().keys());
   if (below->metadata().kept().bytes() + grown_bytes != merged.kept().bytes()) fail_to_fit();
   copy_parts(top, file);

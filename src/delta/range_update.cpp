@@ -7,6 +7,7 @@
 #include "exchange/key_record.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/owner/spill_merge.h"
+#include "format/key_model_codes.h"
 
 namespace prefixsort {
 namespace {
@@ -172,8 +173,9 @@ bool RangeUpdate::read_excerpt(const Removals* removals, Excerpt& excerpt) const
   const pb::SegmentMetadata& base = base_.metadata();
   if (counts_ || !dropped_.empty() || !kept_prefix_sum(base)) return false;
   if (options_.layout.unique() && base.distinct_keys() != base.kept().keys()) return false;
-  const uint64_t most_seeks =
-      options_.keys_per_seek == 0 ? UINT64_MAX : base.distinct_keys() / options_.keys_per_seek;
+  // A scan decodes every tail, and a seek only those of the neighbours.
+  const uint64_t scanned = base.distinct_keys() * (base_.bottom().key_model()->codes().tails ? 3 : 1);
+  const uint64_t most_seeks = options_.keys_per_seek == 0 ? UINT64_MAX : scanned / options_.keys_per_seek;
   return added_entries_ + (kSeeksPerPart * base.parts()) <= most_seeks && base_.has_positions() &&
          excerpt.read(base_, added_, removals, options_.bounds.from, most_seeks, options_.check);
 }

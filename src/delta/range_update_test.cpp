@@ -39,8 +39,9 @@ class Nights {
     uint64_t keys_per_seek = 0;
   };
 
-  explicit Nights(const KeyCounts& keys, std::shared_ptr<const KeyModel> model = KeyModel::none()) {
-    write_segment(keys, files_.emplace_back(folder_.new_path()), std::move(model));
+  explicit Nights(const KeyCounts& keys, std::shared_ptr<const KeyModel> model = KeyModel::none(),
+                  const Bounds& bounds = {}) {
+    write_segment(keys, files_.emplace_back(folder_.new_path()), std::move(model), bounds);
   }
 
   const Path& path(size_t night) const { return files_.at(night); }
@@ -219,7 +220,8 @@ TEST(RangeUpdate, SeekingWritesTheVeryFileThatScanningDoes) {
     const auto pool = awkward_keys(seed, 4 << (seed % 10));
     KeyCounts keys = some_of(pool, pool.size(), random);
     if (seed % 4 == 0) keys[pool[0]] = 300;
-    Nights nights(keys);
+    const Bounds bounds{"", std::string(2000, '\xff')};
+    Nights nights(keys, KeyModel::none(), bounds);
     for (int number = 0; number < (seed == 5 ? 200 : 8); ++number) {
       const KeyCounts listed = some_of(pool, 8, random);
       const KeyCounts prefixes = some_of(pool, random() % 2, random);
@@ -232,7 +234,7 @@ TEST(RangeUpdate, SeekingWritesTheVeryFileThatScanningDoes) {
       Nights::Night night{.origins = {input},
                           .extends = true,
                           .unique = seed % 3 == 0 || random() % 8 == 0,
-                          .bounds = {"", std::string(2000, '\xff')},
+                          .bounds = bounds,
                           .same_shape = true,
                           .removals = input.empty() || random() % 2 == 0 ? &removals : nullptr,
                           .part_bytes = uint64_t{1} << (random() % 18),
@@ -281,7 +283,7 @@ TEST(RangeUpdate, DeltasOfManyRecordsMerge) {
 }
 
 TEST(SegmentCursor, KeepsItsDeltasAfterASeekHasFailed) {
-  Nights nights(numbers(100));
+  Nights nights(numbers(5000));
   nights.store_as_delta({{"5", 1}, {"6", 1}}, {}, true);
   nights.store_as_delta({{"4", 1}, {"5", 1}}, {}, true);
   const Segment segment = nights.current();

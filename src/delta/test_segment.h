@@ -7,13 +7,12 @@ namespace prefixsort {
 
 // A whole segment of one part, in small blocks.
 inline void write_segment(const KeyCounts& keys, const Path& path,
-                          std::shared_ptr<const KeyModel> model = nullptr) {
+                          std::shared_ptr<const KeyModel> model = nullptr, const Bounds& bounds = {}) {
   KeyFileWriter file(File::create(path), {.codec = Codec::kFast, .block_bytes = 512, .tiny = true},
                      std::move(model));
-  const Bounds all;
   pb::Layout layout;
   layout.set_part_bytes(uint64_t{1} << 50);
-  RangeSummary summary(file, all, layout);
+  RangeSummary summary(file, bounds, layout);
   for (const Entry& entry : entries_of(keys)) {
     summary.add(entry);
     file.add(entry);

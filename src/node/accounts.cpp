@@ -93,7 +93,10 @@ void Accounts::save(uint64_t job) {
   *counts.mutable_own()->mutable_ranges_begun() =
       to_id_set(Ids(account.ranges.begin(), account.ranges.end()));
   try {
-    saved_.save(job, counts);
+    saved_.save(job, counts, [this](uint64_t other) {
+      const std::lock_guard looking(mutex_);
+      return accounts_.contains(other) && !accounts_.at(other).end;
+    });
   } catch (const Error& error) {
     log("counts_not_saved", "{}", error.what());
   }

@@ -20,7 +20,7 @@ TEST(SavedCounts, EachLifeKeepsItsLatestWholeCounts) {
     SavedCounts saved(folder.path());
     for (const uint64_t bytes : {100, 200, 300}) saved.save(0xab, sent(life, bytes));
   }
-  File::open_for_writing(folder.path() / "ab-2-0").write_at(12, "torn");
+  File::open_for_writing(folder.path() / "2").write_at(12, "torn");
   const SavedCounts::Lives lives = SavedCounts(folder.path()).earlier(0xab);
   ASSERT_EQ(lives.size(), 2U);
   EXPECT_EQ(lives.at(1).own().sent(0), 300U);
@@ -30,7 +30,9 @@ TEST(SavedCounts, EachLifeKeepsItsLatestWholeCounts) {
 TEST(SavedCounts, OldJobsGo) {
   const TestFolder folder;
   SavedCounts saved(folder.path());
-  for (uint64_t job = 1; job <= 150; ++job) saved.save(job, sent(1, 100));
+  for (uint64_t job = 1; job <= 150; ++job)
+    saved.save(job, sent(1, 100), [](uint64_t one) { return one == 1; });
+  EXPECT_EQ(SavedCounts(folder.path()).earlier(1).size(), 1U);
   EXPECT_LT(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 140);
   EXPECT_EQ(SavedCounts(folder.path()).earlier(150).size(), 1U);
 }

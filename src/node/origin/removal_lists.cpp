@@ -148,7 +148,7 @@ std::string read_chunk(NodeContext& node, const pb::ReadFile& request) {
   if (request.name().kind() != pb::KIND_CHUNK) fail(Fault::kUsage, "only chunks are read as they are stored");
   return node.store.check_on_failure(request.name(), [&] {
     // A reader that is refused goes to the other copy.
-    if (request.offset() == 0) check_file(node.store.open(request.name()), request.name());
+    if (request.offset() == 0) read_content(node.store.open(request.name()), request.name(), true);
     // The leader then learns what it holds, and has it replaced if that is another's keys.
     if (!node.store.info(request.name()).has_chunk_digest()) node.store.check(request.name());
     const File file = node.store.open(request.name());

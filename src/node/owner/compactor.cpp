@@ -54,6 +54,8 @@ void merge_layers(Store& store, const FileKey& top, bool at_any_size) {
 
 void merge_with_small_layers(Store& store, std::string& delta) {
   constexpr uint64_t kMostTextBytes = 256 << 10;  // about a millisecond's work
+  constexpr uint64_t kTinyBytes = 4 << 10;        // larger ones come too seldom to delay a commit for
+  if (delta.size() > kTinyBytes) return;
   attempt([&] {
     const KeyFile top(medium_in(delta));
     const pb::SegmentMetadata metadata = read_metadata(top).segment();

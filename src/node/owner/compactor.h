@@ -6,7 +6,7 @@
 // Carries out what delta/compaction.h decides. Nothing is sent, and the leader need not know.
 namespace prefixsort {
 
-// For a delta in memory, before it is stored: does the merge that is due, if that is a small one.
+// For a tiny delta in memory, before it is stored: does the merge that is due, if that is a small one.
 void merge_with_small_layers(Store& store, std::string& delta);
 
 // Call it for each new delta. Every reader holds a block and a key of each layer, so if those would not fit a

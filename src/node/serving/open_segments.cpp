@@ -1,6 +1,7 @@
 #include "node/serving/open_segments.h"
 
 #include "base/cached_reads.h"
+#include "delta/bundle.h"
 #include "delta/read_page.h"
 
 namespace prefixsort {
@@ -69,7 +70,7 @@ std::string OpenSegments::read(const pb::ReadBlocks& request) {
 
 // It loads all that a file loads lazily, under a lock that no look-up may wait for.
 void OpenSegments::keep(Open open) {
-  constexpr uint64_t kBytesPerFile = 2 << 10;
+  constexpr uint64_t kBytesPerFile = (2 << 10) + kHeldTailBytes;
   for (const Segment* layer = open.segment.get(); layer != nullptr; layer = layer->parent(), ++open.files) {
     const KeyFile& file = layer->top();
     open.bytes += kBytesPerFile + (2 * layer->metadata().ByteSizeLong()) + file.index().top().memory_bytes();

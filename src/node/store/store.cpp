@@ -105,8 +105,7 @@ size_t Store::publish_all(const Path& draft, std::span<const pb::FileName> names
   std::vector<Stored> arrivals;
   for (const pb::FileName& name : names) {
     if (name.kind() == pb::KIND_DAMAGED) fail(Fault::kUsage, "that kind of file cannot be stored");
-    if (how.reads_back) check_file(File::open(draft), published_name(name));
-    arrivals.push_back({read_content(File::open(draft), published_name(name))});
+    arrivals.push_back({read_content(File::open(draft), published_name(name), how.reads_back)});
     arrivals.back().is_removed = name.kind() == pb::KIND_LAYER;
   }
   // A chunk is about to be sorted. The mirror reads a segment too, but has time to fetch it.
@@ -168,7 +167,7 @@ bool Store::admits(Stored& stored, bool replaces) const {
   const Stored* old = find(stored.key());
   if (replaces && (old == nullptr || !old->is_readable))
     fail(Fault::kMissing, "there is no {}", path_of(name).string());
-  stored.is_removed &= old == nullptr || old->is_removed;
+  if (old != nullptr && (replaces || stored.is_removed)) stored.is_removed = old->is_removed;
   stored.file = to_text(stored.is_removed ? as_kind(name, pb::KIND_LAYER) : name);
   const Stored* parent = find(stored.parent());
   return !stored.parent() ||

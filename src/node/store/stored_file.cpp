@@ -123,11 +123,17 @@ bool Content::fits(const pb::FileInfo& parent) const {
          (!info.segment().has_parent_digest() || info.segment().parent_digest() == kept.digest());
 }
 
-Content read_content(File file, const pb::FileName& name) {
-  if (is_chunk(file, name)) return content_of_chunk(file, name);
+Content read_content(File file, const pb::FileName& name, bool checks) {
+  if (is_chunk(file, name)) {
+    Content content = content_of_chunk(file, name);
+    if (checks) check_chunk(std::move(file));
+    return content;
+  }
   const Path path = file.path();
   const uint64_t bytes = file.size();
-  return content_of(KeyFile(keys_in(std::move(file), name)), path, bytes, name);
+  const KeyFile keys(keys_in(std::move(file), name));
+  if (checks) keys.check();
+  return content_of(keys, path, bytes, name);
 }
 
 Content check_content(std::vector<File> files, const pb::FileName& name) {
@@ -156,11 +162,6 @@ Content check_content(std::vector<File> files, const pb::FileName& name) {
       (content.are_runs_read && totals != to_totals(content.info.source().input().totals())))
     fail_on_other_runs(path);
   return content;
-}
-
-void check_file(File file, const pb::FileName& name) {
-  if (name.kind() == pb::KIND_CHUNK) return check_chunk(std::move(file));
-  KeyFile(keys_in(std::move(file), name)).check();
 }
 
 std::unique_ptr<Medium> keys_in(File file, const pb::FileName& name) {

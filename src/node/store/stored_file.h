@@ -50,12 +50,11 @@ struct Content {
   bool fits(const pb::FileInfo& parent) const;
 };
 
-// Reads only the metadata. Throws kCorrupt if that is not of a file which could have this name.
-Content read_content(File file, const pb::FileName& name);
+// Reads the metadata, and throws kCorrupt if that is not of a file which could have this name. If it
+// `checks`, it first reads every byte against its checksums.
+Content read_content(File file, const pb::FileName& name, bool checks = false);
 // Reads every byte of a file, and of a source's runs after it. Throws kCorrupt.
 Content check_content(std::vector<File> files, const pb::FileName& name);
-// Reads every byte of a file against its checksums. Throws kCorrupt.
-void check_file(File file, const pb::FileName& name);
 // The bytes of a key file, which for a segment may be a part of a bundle.
 std::unique_ptr<Medium> keys_in(File file, const pb::FileName& name);
 
