@@ -35,9 +35,9 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
   VersionName::parse(name);
   const AskOptions options{.takes_stand_in = purpose != Purpose::kInspect && bounds};
   // A download is worth a call, and would push other tables' groups out.
-  if (options.takes_stand_in && client.views() != nullptr && (!bounds->from.empty() || bounds->to) && !part) {
+  if (options.takes_stand_in && ViewCache::Consent::is_given() && (!bounds->from.empty() || bounds->to) &&
+      !part) {
     view_ = client.views()->open(name, *bounds).value_or(SharedView());
-    if (view_.head) pin_.emplace(client_, summary().job(), Pin::Use::kRead);
   }
   // A takedown that is lifted before its keys have been fetched may have given way to another.
   while (!view_.taken_down) {
@@ -99,6 +99,7 @@ bool OpenTable::locate(size_t range) {
     found = client_.ask<pb::RangeView>(request, {.patience_ms = kLocatePatienceMs});
   } catch (const Error& error) {
     if (error.fault() == Fault::kUnreachable) return false;
+    if (error.fault() == Fault::kMissing && !pin_) throw ViewCache::Outlived();
     fail(error.fault(), "cannot go on reading {}: {}", describe(range), error.what());
   }
   const std::lock_guard lock(mutex_);

@@ -1,13 +1,10 @@
 #include "client/view_cache.h"
 
-#include "base/haste.h"
 #include "catalog/boot_clock.h"
 
 namespace prefixsort {
 namespace {
 
-// Fetching an outline pins its version. That must last until a read's own pin has been renewed.
-constexpr int64_t kOldestOutlineMs = kPinMs / 2;
 constexpr int64_t kUnusedMs = 60'000;
 constexpr size_t kManyNodes = 16;
 
@@ -54,14 +51,14 @@ std::optional<SharedView> ViewCache::open(const std::string& name, const KeyBoun
     found = tables_.emplace(name, std::make_shared<Table>()).first;
   }
   const std::shared_ptr<Table> table = found->second;
-  if (!host_.is_current(table->stamp) || now_ms - table->asked_ms > hastened(kOldestOutlineMs)) {
+  if (!host_.is_current(table->stamp)) {
     const uint64_t ticket = tickets_;
     lock.unlock();
     fetch_outline(name, *table, ticket);
     lock.lock();
   }
   table->used_ms = now_ms;
-  const bool is_due = !table->taken_down || now_ms - table->asked_ms > hastened(kPinRenewalMs);
+  const bool is_due = !table->taken_down || now_ms - table->asked_ms > refresh_ms_;
   const bool refreshes = is_due && !std::exchange(table->is_refreshing, true);
   const std::shared_ptr<const Ranges> outline = table->value;
   SharedView view{.head = {outline, &outline->view}, .taken_down = table->taken_down};
@@ -90,7 +87,7 @@ void ViewCache::fetch_outline(const std::string& name, Table& table, uint64_t af
   const auto turn = await_turn(table.fetching);
   const int64_t asked_ms = boot_ms();
   std::unique_lock lock(mutex_);
-  const bool is_fresh = asked_ms - table.asked_ms <= hastened(kPinRenewalMs);
+  const bool is_fresh = asked_ms - table.asked_ms <= refresh_ms_;
   if (table.ticket > after_ticket || (is_fresh && host_.is_current(table.stamp))) return;
   const uint64_t ticket = ++tickets_;
   std::shared_ptr<const Ranges> outline = table.value;
@@ -119,7 +116,7 @@ void ViewCache::fetch_outline(const std::string& name, Table& table, uint64_t af
   table.asked_ms = asked_ms;
 }
 
-// Renews the pin and learns where copies have gone, or fetches a long list of takedowns.
+// Learns where copies have gone, or fetches a long list of takedowns.
 void ViewCache::refresh(const std::string& name, Table& table) {
   std::shared_ptr<const Ranges> outline;
   std::shared_ptr<const TakenDown> taken_down;

@@ -27,6 +27,22 @@ class ViewCache {
   ViewCache(ClusterClient& client, const HostNode& host) : client_(client), host_(host) {}
   ~ViewCache();
 
+  // A version that is only cached is cleared away a second after it is dropped. So the cache is for reads
+  // that can begin again, on a thread that holds one of these.
+  class Consent {
+   public:
+    Consent() { is_given_ = true; }
+    Consent(const Consent&) = delete;
+    Consent& operator=(const Consent&) = delete;
+    ~Consent() { is_given_ = false; }
+    static bool is_given() { return is_given_; }
+
+   private:
+    static inline thread_local bool is_given_ = false;
+  };
+  // Tells such a read to begin again.
+  struct Outlived : std::exception {};
+
   // Nothing if the table must be opened at the leader, as while a long list of takedowns is on its way.
   std::optional<SharedView> open(const std::string& name, const KeyBounds& bounds);
   // Drops what has gone unused. Call it about once a second.
@@ -65,8 +81,9 @@ class ViewCache {
 
   ClusterClient& client_;
   const HostNode& host_;
-  std::mutex mutex_;      // never held across a call
-  uint64_t tickets_ = 0;  // counts fetches as they begin
+  const int64_t refresh_ms_ = silence_limit_ms(client_.node_count());  // copies move without a write
+  std::mutex mutex_;                                                   // never held across a call
+  uint64_t tickets_ = 0;                                               // counts fetches as they begin
   std::map<std::string, std::shared_ptr<Table>> tables_;
   std::map<uint64_t, std::shared_ptr<Slot>> groups_;
   uint64_t groups_bytes_ = 0;

@@ -50,6 +50,15 @@ Segment::Segment(const pb::FileName& name, const std::function<File(const pb::Fi
   if (metadata_.has_parent()) parent_ = std::make_unique<const Segment>(metadata_.parent(), open, vet);
 }
 
+Segment::Segment(const pb::FileName& name, File file, const pb::FileName& parent_name,
+                 std::shared_ptr<const Segment> parent)
+    : file_(open_member(std::move(file), name.id())),
+      metadata_(read_metadata(file_).segment()),
+      parent_(std::move(parent)) {
+  if (to_key(metadata_.parent()) != to_key(parent_name))
+    fail(Fault::kMissing, "{} has just been replaced", file_.path().string());
+}
+
 bool Segment::has_full_edits() const {
   return !parent_ || (prefixsort::has_full_edits(file_) && parent_->has_full_edits());
 }

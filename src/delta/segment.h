@@ -20,6 +20,9 @@ class Segment {
   // refuse the file just opened.
   Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open,
           const std::function<void(const pb::FileInfo&)>& vet = {});
+  // On a parent that is open already, if it has one. Throws kMissing unless that is the one which it names.
+  Segment(const pb::FileName& name, File file, const pb::FileName& parent_name,
+          std::shared_ptr<const Segment> parent);
 
   const KeyFile& top() const { return file_; }
   const KeyFile& bottom() const { return parent_ ? parent_->bottom() : file_; }
@@ -43,7 +46,7 @@ class Segment {
  private:
   KeyFile file_;
   pb::SegmentMetadata metadata_;
-  std::unique_ptr<const Segment> parent_;
+  std::shared_ptr<const Segment> parent_;
   mutable EditIndex edit_index_;
 };
 

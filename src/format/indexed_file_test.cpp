@@ -1,3 +1,4 @@
+#include "base/cached_reads.h"
 #include "format/key_file.h"
 #include "format/key_file_layout.h"
 #include "format/reverse_cursor.h"
@@ -90,6 +91,25 @@ void expect_seeks(const KeyFile& file, const KeyCounts& counts, size_t seeks) {
     ASSERT_EQ(reverse.ordinal(), before[at].keys);
   }
   ASSERT_FALSE(reverse.next());
+}
+
+TEST(IndexedFile, HotBlocksGiveTheSameKeysWithoutARead) {
+  const KeyCounts counts = count_keys(awkward_keys(5, 900));
+  const std::vector<Entry> entries = entries_of(counts);
+  for (const auto& model : {KeyModel::none(), train(counts)}) {
+    Stored stored = write(counts, {.tiny = true}, model);
+    const KeyFile file = open(stored);
+    const CachedReads cached;
+    for (size_t turn = 0; turn < 5000; ++turn) {
+      const size_t first = turn * 7 % 100;
+      const std::string from(entries[first].key);
+      const std::string to(entries[first + (turn % 9)].key);
+      expect_entries(KeyFileCursor(file, from, to), {counts.find(from), counts.find(to)});
+    }
+    const size_t reads = stored.reads;
+    for (int turn = 0; turn < 1000; ++turn) KeyFileCursor(file).next();
+    EXPECT_LT(stored.reads - reads, 200);
+  }
 }
 
 TEST(IndexedFile, SeeksAndScansBothWaysAsOldVersionsDo) {

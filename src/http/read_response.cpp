@@ -140,7 +140,10 @@ class LookupResponse final : public PieceWriter {
     const auto started = std::chrono::steady_clock::now();
     try {
       const Gateway::Slot turn = gateway_.take_lookup_turn();
+      const ViewCache::Consent cached;
       read(*this);
+    } catch (const ViewCache::Outlived&) {
+      return false;
     } catch (const TooLarge&) {
       return false;
     } catch (const NoBodyWanted&) {

@@ -126,6 +126,7 @@ void LeaderMachine::turn(int64_t now_ms) {
   jobs_.advance(now_ms);
   check_term();
   jobs_.answer_watchers(now_ms);
+  for (const uint64_t job : outlines_.cached_versions(context_.records)) tables_.pin_briefly(job);
   tables_.advance(now_ms, jobs_.jobs_in_use());
 }
 

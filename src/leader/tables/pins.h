@@ -16,6 +16,12 @@ namespace prefixsort {
 class Pins {
  public:
   void renew(uint64_t job) { renewed_ms_[job] = served_ms_; }
+  // For look-ups, which begin again if their version has gone.
+  void renew_briefly(uint64_t job) {
+    constexpr int64_t kBriefMs = 1000;
+    int64_t& renewed_ms = renewed_ms_.try_emplace(job, INT64_MIN).first->second;
+    renewed_ms = std::max(renewed_ms, served_ms_ - lapse_ms() + kBriefMs);
+  }
   void release(uint64_t job) { renewed_ms_.erase(job); }
   bool holds(uint64_t job) const { return renewed_ms_.contains(job); }
   const std::map<uint64_t, int64_t>& all() const { return renewed_ms_; }
@@ -23,12 +29,13 @@ class Pins {
   // Call at each turn in which requests are served. Returns whether a pin has lapsed.
   bool age(int64_t now_ms) {
     served_ms_ += std::min(now_ms - std::exchange(aged_ms_, now_ms).value_or(now_ms), kLeaderStallMs);
-    const int64_t lapse_ms = std::max(hastened(kPinMs), 8 * kLeaderStallMs);
-    return std::erase_if(renewed_ms_, [&](const auto& pin) { return served_ms_ - pin.second >= lapse_ms; }) >
-           0;
+    return std::erase_if(renewed_ms_,
+                         [&](const auto& pin) { return served_ms_ - pin.second >= lapse_ms(); }) > 0;
   }
 
  private:
+  static int64_t lapse_ms() { return std::max(hastened(kPinMs), 8 * kLeaderStallMs); }
+
   std::map<uint64_t, int64_t> renewed_ms_;  // on the clock of `served_ms_`
   int64_t served_ms_ = 0;
   std::optional<int64_t> aged_ms_;

@@ -28,6 +28,7 @@ class TableManager {
   void advance(int64_t now_ms, Jobs jobs);
 
   void pin(uint64_t job) { pins_.renew(job); }
+  void pin_briefly(uint64_t job) { pins_.renew_briefly(job); }
   void unpin(uint64_t job) {
     pins_.release(job);
     has_work_ = true;

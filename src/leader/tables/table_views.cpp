@@ -154,10 +154,10 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   const pb::Table::Version version = version_named(context.records, request.name());
   const uint64_t job = version.job();
   ReplicaRepairer& repairer = tables.repairer(job);
-  tables.pin(job);
   pb::TableView view =
       view_of(context, repairer).open(request, version.number(), context.records, context.hidden);
   if (request.has_held_outline()) return view;
+  tables.pin(job);
   *view.mutable_summary() = summarize(context, repairer, view.summary().name(), version.number());
   if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
   for (const auto& [node, name] : list_files(job, context.files.of_job(job))) {

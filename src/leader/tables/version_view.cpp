@@ -89,6 +89,17 @@ pb::Table::Version version_named(const Records& records, const std::string& name
   return find_version(records.table(table), table, number);
 }
 
+Ids Outlines::cached_versions(const Records& records) {
+  Ids jobs;
+  std::erase_if(tables_, [&](const auto& cached) {
+    jobs.push_back(cached.first);
+    const auto table = records.tables().find(cached.second);
+    return table == records.tables().end() ||
+           std::ranges::count(table->second.versions(), cached.first, &pb::Table::Version::job) == 0;
+  });
+  return jobs;
+}
+
 pb::TableView Outlines::get(const pb::OpenTable& request, Stamp stamp, int64_t now_ms,
                             const std::function<pb::TableView()>& make) {
   constexpr int64_t kKeptMs = 1'000;  // copies move without a write
@@ -99,6 +110,8 @@ pb::TableView Outlines::get(const pb::OpenTable& request, Stamp stamp, int64_t n
   auto found = by_name_.find(request.name());
   if (found == by_name_.end()) {
     found = by_name_.emplace(request.name(), make()).first;
+    if (const pb::TableSummary& made = found->second.summary(); found->second.groups_size() > 0)
+      tables_[made.job()] = made.name();
     found->second.set_checksum(checksum(found->second.SerializeAsString()) | 1);
   }
   pb::TableView outline =

@@ -33,8 +33,11 @@ class Outlines {
  public:
   pb::TableView get(const pb::OpenTable& request, Stamp stamp, int64_t now_ms,
                     const std::function<pb::TableView()>& make);
+  // The versions that nodes may have been told of. One that its table has dropped is named one last time.
+  Ids cached_versions(const Records& records);
 
  private:
+  std::map<uint64_t, std::string> tables_;  // of those, by job
   Stamp stamp_;
   int64_t made_ms_ = 0;
   std::map<std::string, pb::TableView> by_name_;
