@@ -116,7 +116,7 @@ string url_of(string_view surt) {
   const size_t end = surt.find(')');
   string host;
   for (const string_view label : split(surt.substr(0, end), ','))
-    host = string(label) + (host.empty() ? "" : ".") + host;
+    host.insert(0, string(label) + (host.empty() ? "" : "."));
   return "https://" + host + string(surt.substr(end + 1));
 }
 
@@ -182,10 +182,10 @@ class Connection {
     if (!take_until("\r\n\r\n", head)) return 0;
     for (char& letter : head) letter = tolower(letter);
     if (head.find("connection: close") != npos) is_open_ = false;
-    const int status = atoi(head.c_str() + 9);
+    const int status = std::stoi(head.substr(9));
     body.clear();
     if (const size_t at = head.find("content-length: "); at != npos)
-      return take(atol(&head[at + 16]), body) ? status : 0;
+      return take(std::stoul(head.substr(at + 16)), body) ? status : 0;
     for (string line; take_until("\r\n", line);) {
       const size_t chunk = strtoul(line.c_str(), nullptr, 16);
       if (!take(chunk, body) || !take_until("\r\n", line)) break;

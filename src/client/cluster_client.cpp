@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kInformants = 3;
 constexpr size_t kHintTag = SIZE_MAX;
 constexpr size_t kStandInTag = SIZE_MAX - 1;
-constexpr int64_t kStandInAfterMs = 60;
+constexpr int64_t kStandInAfterMs = 30;
 constexpr int64_t kHintTimeoutMs = 3'000;
 constexpr int64_t kFirstSearchMs = 20;
 constexpr int64_t kSearchEveryMs = 150;
@@ -92,9 +92,18 @@ class ClusterClient::LeaderCall {
 
   // Each further keeper is asked after twice as long, so that those which are only slow get no flood.
   void ask_stand_in() {
+    // Standing in costs the cluster far more than waiting for a leader that is only busy. That one's node
+    // answers.
+    if (!candidates_.empty() && started_ms_ >= client_.leader_late_until_ms_ &&
+        !std::exchange(has_probed_, true)) {
+      calls_.start(kHintTag, *candidates_.begin(), find_leader_request(),
+                   {.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl});
+      next_stand_in_ms_ = steady_ms() + kStandInAfterMs;
+      return;
+    }
     const auto cluster = client_.cluster_.get();
     const auto keeper = [&] { return cluster->keepers[client_.stand_in_ % cluster->keepers.size()]; };
-    if (stand_in_gap_ms_ > kStandInAfterMs) ++client_.stand_in_;
+    if (stand_in_gap_ms_ > 2 * kStandInAfterMs) ++client_.stand_in_;
     if (candidates_.contains(keeper())) ++client_.stand_in_;
     pb::Request request = request_;
     request.set_for_stand_in(true);
@@ -106,7 +115,7 @@ class ClusterClient::LeaderCall {
   bool stands_in(const Reply& reply) {
     if (reply.error && (reply.error->fault() == Fault::kMissing || reply.error->fault() == Fault::kConflict))
       throw Error(*reply.error);
-    if (reply.error && stand_in_gap_ms_ <= 4 * kStandInAfterMs) next_stand_in_ms_ = 0;
+    if (reply.error && stand_in_gap_ms_ <= 8 * kStandInAfterMs) next_stand_in_ms_ = 0;
     if (!reply.error && steady_ms() >= client_.leader_late_until_ms_)
       client_.leader_late_until_ms_ = steady_ms() + kDoubtAfterMs;
     return !reply.error;
@@ -120,6 +129,8 @@ class ClusterClient::LeaderCall {
     client_.ever_answered_ = true;
     const auto hint = parse<pb::LeaderHint>(reply.body);
     if (!hint.obstacle().empty()) note_obstacle(hint);
+    if (has_probed_ && !was_refused_ && hint.has_node() && hint.node() == reply.from.node)
+      next_stand_in_ms_ = std::max(next_stand_in_ms_, started_ms_ + kDoubtAfterMs);
     if (hint.has_node()) return send_to(hint.node());
     trouble_ = "the nodes have no leader, which needs most etcd members to be up";
   }
@@ -146,6 +157,9 @@ class ClusterClient::LeaderCall {
     client_.leader_ = moved ? kNoNode : candidate;
     if (!reply.error) return true;
     if (!moved) throw Error(*reply.error);
+    if (options_.takes_stand_in && !std::exchange(was_refused_, true) &&
+        started_ms_ >= client_.leader_late_until_ms_)
+      next_stand_in_ms_ = 0;
     trouble_ = reply.error->what();
     next_search_ms_ = std::min(next_search_ms_, steady_ms() + kSearchEveryMs);
     return false;
@@ -159,7 +173,9 @@ class ClusterClient::LeaderCall {
   int64_t started_ms_ = steady_ms();
   int64_t next_search_ms_ = 0;
   int64_t next_stand_in_ms_ = INT64_MAX;
-  int64_t stand_in_gap_ms_ = kStandInAfterMs;
+  int64_t stand_in_gap_ms_ = 2 * kStandInAfterMs;
+  bool has_probed_ = false;
+  bool was_refused_ = false;
   std::string trouble_ = "no reply";
   std::string obstacle_;
   std::optional<int64_t> obstructed_since_ms_;

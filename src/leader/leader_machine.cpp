@@ -38,7 +38,9 @@ void LeaderMachine::deliver_open(pb::Request request, const std::shared_ptr<Inco
   const bool is_remote = !call->connection.expired();
   opens_.post_quietly([=, this, request = std::move(request), call = guard(call)] {
     if (is_remote && call->connection.expired()) return;
-    if (!context_.records.sound() || !context_.registry.assembled()) return deliver(request, call);
+    // A keeper can answer meanwhile.
+    if (!context_.records.sound() || !context_.registry.assembled() || !context_.records.term().shown())
+      return call->refuse({Fault::kStale, "the leader is not ready"});
     serve(request, call);
   });
 }
