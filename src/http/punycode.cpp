@@ -10,6 +10,8 @@
 #include <set>
 #include <utility>
 
+#include "http/ascii.h"
+
 namespace prefixsort {
 namespace {
 
@@ -70,6 +72,8 @@ std::string encode(const std::wstring& letters) {
   return "xn--" + out;
 }
 
+bool is_ascii(char byte) { return static_cast<uint8_t>(byte) < kFirstCode; }
+
 std::string fold(const std::string& host) {
   constexpr auto kNameprep =
       UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE;
@@ -87,6 +91,7 @@ std::string fold(const std::string& host) {
 
 std::string normalize_host(const std::string& host, bool folds_all) {
   if (host.size() > 4 * kMostLabelBytes) return host;
+  if (std::ranges::all_of(host, is_ascii)) return lower_case(host);
   if (folds_all) return fold(host);
   for (const std::string kept : {"\u00df", "\u03c2", "\u200c", "\u200d"}) {
     if (const size_t at = host.find(kept); at != std::string::npos)
@@ -98,7 +103,6 @@ std::string normalize_host(const std::string& host, bool folds_all) {
 
 std::string to_punycode(std::string_view label) {
   namespace conv = boost::locale::conv;
-  const auto is_ascii = [](char byte) { return static_cast<uint8_t>(byte) < kFirstCode; };
   if (label.size() > kMostLabelBytes || std::ranges::all_of(label, is_ascii)) return std::string(label);
   const std::wstring letters = conv::utf_to_utf<wchar_t>(label.begin(), label.end());
   if (conv::utf_to_utf<char>(letters) != label) return std::string(label);

@@ -18,6 +18,7 @@ namespace {
 // Escapes may be nested, as in %2541, so each byte that is undone may complete another.
 std::string unescape_fully(std::string_view text) {
   std::string plain;
+  plain.reserve(text.size());
   for (const char byte : text) {
     plain += byte;
     for (uint8_t value = 0; plain.size() >= 3 && plain[plain.size() - 3] == '%';) {
@@ -31,6 +32,7 @@ std::string unescape_fully(std::string_view text) {
 
 std::string escape_in_lower_case(std::string_view plain) {
   std::string text;
+  text.reserve(plain.size());
   for (const char byte : lower_case(plain)) {
     const auto value = static_cast<uint8_t>(byte);
     if (value <= ' ' || value >= 0x7f || byte == '#' || byte == '%') {
@@ -65,7 +67,8 @@ std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_ww
   for (const std::string_view label : split(host, '.'))
     labels.push_back(escape_in_lower_case(to_punycode(label)));
   static const boost::regex www("www\\d*");
-  if (!keeps_www && labels.size() > 1 && boost::regex_match(labels[0], www)) labels.erase(labels.begin());
+  if (!keeps_www && labels.size() > 1 && labels[0].starts_with("www") && boost::regex_match(labels[0], www))
+    labels.erase(labels.begin());
   return fmt::to_string(fmt::join(labels.rbegin(), labels.rend(), ","));
 }
 
@@ -73,7 +76,8 @@ std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_ww
 std::string with_plain_brackets(std::string_view host) {
   static const boost::regex escaped("%5B(.*)%5D(.*)", boost::regex::icase);
   boost::cmatch match;
-  if (!boost::regex_match(host.begin(), host.end(), match, escaped)) return std::string(host);
+  if (!host.starts_with('%') || !boost::regex_match(host.begin(), host.end(), match, escaped))
+    return std::string(host);
   return fmt::format("[{}]{}", match.str(1), match.str(2));
 }
 
