@@ -18,10 +18,12 @@ class SampleSpacer {
   [[gnu::always_inline]] void pass(const Entry& entry) {
     passed_bytes_ += entry.key.size() - entry.lcp + 2;
     if (passed_bytes_ >= due_bytes_) [[unlikely]]
-      pick(entry.key);
+      pick(entry.key.substr(0, entry.lcp + kMostSuffixBytes));
   }
 
  private:
+  static constexpr size_t kMostSuffixBytes = 64 << 10;  // so that huge keys are seldom copied whole
+
   void pick(std::string_view key) {
     // Each sequence has its own phase, or like ones would all pick their keys at the same places.
     if (due_bytes_ == 0) passed_bytes_ += checksum(key) % step_bytes_;

@@ -37,6 +37,7 @@ def struck(fault: Fault, aims_at_leader: bool, moment: str, kind: str) -> Scenar
             time.sleep(6)
         bed.start(bed.nodes)
         expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+        expect(all("input_read" in bed.log(node) for node in bed.nodes), "some source was never open")
         client.job("report", job)
         client.await_everyone()
         lose_power_and_machine(bed, client, (victim.machine + 1) % len(bed.machines), Random(1))
@@ -47,7 +48,7 @@ def struck(fault: Fault, aims_at_leader: bool, moment: str, kind: str) -> Scenar
 
 def restarts_between_stages(bed: Testbed, client: Client) -> None:
     """Its first file takes nearly a minute to read, which ends a stage."""
-    recipe: Recipe = ("padded", 1, 40 << 20)
+    recipe: Recipe = ("url", 1, 40 << 20)
     origin = follower(bed)
 
     def saved() -> set[str]:
@@ -64,6 +65,7 @@ def restarts_between_stages(bed: Testbed, client: Client) -> None:
     bed.start([origin])
     expect(client.job("wait", job)["code"] == 0, "the job did not commit")
     expect(len(saved()) == 2 and before <= saved(), f"it had {before}, and now has {saved()}")
+    expect("with only the model" in bed.log(origin), "the first stage was not packed")
     client.job("report", job)
     expect_table(client, "t", job)
 
