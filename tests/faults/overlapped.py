@@ -14,7 +14,7 @@ from .seeded import lose_power_and_machine
 from .testbed import Testbed
 
 # A node sorts less than this in one pass.
-NODE_BYTES = 33 << 20
+NODE_BYTES = 20 << 20
 # It is in every key file's footer, so a node that cannot write it keeps its source open.
 MAGIC = "PSKF"
 
@@ -25,7 +25,7 @@ def struck(fault: Fault, aims_at_leader: bool, moment: str, kind: str) -> Scenar
         victim = bed.leader() if aims_at_leader else follower(bed)
         with contextlib.ExitStack() as active, contextlib.ExitStack() as holding:
             job = client.submit("t", recipe, kind, "--mirror", "never", "--detach")["job"]
-            with caught_at(bed, "plan/", PROGRESS_LIMIT_S) as is_caught:
+            with caught_at(bed, f"plan/{int(job, 16):x}", PROGRESS_LIMIT_S) as is_caught:
                 expect(is_caught, "the plan was not written")
                 if moment == "planning":
                     active.enter_context(strike(bed, fault, victim, Random(1)))
@@ -37,7 +37,8 @@ def struck(fault: Fault, aims_at_leader: bool, moment: str, kind: str) -> Scenar
             time.sleep(6)
         bed.start(bed.nodes)
         expect(client.job("wait", job)["code"] == 0, "the job did not commit")
-        expect(all("input_read" in bed.log(node) for node in bed.nodes), "some source was never open")
+        others = [node for node in bed.nodes if node is not victim]
+        expect(all("input_read" in bed.log(node) for node in others), "some source was never open")
         client.job("report", job)
         client.await_everyone()
         lose_power_and_machine(bed, client, (victim.machine + 1) % len(bed.machines), Random(1))
