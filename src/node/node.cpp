@@ -389,14 +389,14 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         return list_input(context_, job, request->list_input());
       });
       return true;
-    case pb::Request::kSortSplits:
-      if (const std::string& plan = request->sort_splits().early_plan(); !plan.empty())
-        context_.plans.put(job, 0, plan);
-      (is_small_sort(context_.limits, request->sort_splits()) ? small_sorting_ : sorting_)
-          .post([=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
-            sort(call, request->sort_splits(), task);
-          });
+    case pb::Request::kSortSplits: {
+      const pb::SortSplits& command = request->sort_splits();
+      if (!command.early_plan().empty()) context_.plans.put(job, 0, command.early_plan());
+      const auto task = context_.tasks.add_sort(job, command.source(), fits_beside(context_.limits, command));
+      (task->is_beside || is_small_sort(context_.limits, command) ? small_sorting_ : sorting_)
+          .post([=, this] { sort(call, request->sort_splits(), task); });
       return true;
+    }
     case pb::Request::kDigestSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job)] {
         return digest_splits(context_, job, request->digest_splits(), *task);

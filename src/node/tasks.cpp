@@ -40,6 +40,17 @@ Tasks::Living Tasks::living(std::optional<uint64_t> job) {
   return living;
 }
 
+// A sort that waits for the plan must not keep one waiting that the plan needs.
+std::shared_ptr<Task> Tasks::add_sort(uint64_t job, uint64_t source, bool fits_beside) {
+  auto sort = add(job, source);
+  for (const auto& task : living(job)) {
+    if (task->is_sort_ && fits_beside) sort->is_beside = true;
+    if (task->is_sort_ && !fits_beside) task->holds_up_another = true;
+    task->is_sort_ |= task == sort;
+  }
+  return sort;
+}
+
 void Tasks::cancel(uint64_t job, const pb::Cancel& order) {
   for (const auto& task : living(job)) {
     if (std::ranges::count(order.tasks(), task->id_) > 0) task->cancelled_ = true;

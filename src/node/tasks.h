@@ -34,7 +34,10 @@ class Task {
     early_answer();
   }
   bool is_answered() const { return is_answered_; }
-  int64_t began_ms = 0;                          // of a sort
+  // Of a sort:
+  int64_t began_ms = 0;
+  bool is_beside = false;                        // another of its job, in a small share of memory
+  std::atomic<bool> holds_up_another = false;    // of its job
   mutable std::atomic<bool> has_sequel = false;  // it leaves some of its splits to another
 
  private:
@@ -43,6 +46,7 @@ class Task {
 
   uint64_t job_;
   uint64_t id_;
+  bool is_sort_ = false;
   std::atomic<bool> cancelled_ = false;
   mutable std::atomic<bool> is_answered_ = false;
   mutable std::mutex mutex_;
@@ -59,6 +63,7 @@ class Tasks {
  public:
   using Call = std::shared_ptr<Incoming>;
   std::shared_ptr<Task> add(uint64_t job, uint64_t id = 0);
+  std::shared_ptr<Task> add_sort(uint64_t job, uint64_t source, bool fits_beside);
   void cancel(uint64_t job, const pb::Cancel& order);
   void end_job(uint64_t job);
   // For a new leader. The attempts of the open jobs are only suspended, until it awaits them.

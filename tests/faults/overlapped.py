@@ -31,6 +31,7 @@ def struck(fault: Fault, aims_at_leader: bool, moment: str, kind: str) -> Scenar
                     active.enter_context(strike(bed, fault, victim, Random(1)))
             if moment == "packing":
                 origin = follower(bed)
+                time.sleep(0.05)  # a write that the last trap holds would stay in the next
                 holding.enter_context(held([origin], MAGIC))
                 await_true(origin.disk.sprung, "a key file to be written", 0.003)
                 active.enter_context(strike(bed, fault, victim, Random(1)))
@@ -45,6 +46,18 @@ def struck(fault: Fault, aims_at_leader: bool, moment: str, kind: str) -> Scenar
         expect_table(client, "t", job)
 
     return play
+
+
+def lost_while_reading(bed: Testbed, client: Client) -> None:
+    """The plan then needs further sorts, on nodes whose first ones wait for the plan."""
+    make_keys(recipe := ("url", 1, NODE_BYTES * len(bed.nodes)))
+    origin = follower(bed)
+    with held([origin], f"read {client.folder_of(recipe)}/{origin.name}"):
+        job = client.submit("t", recipe, "shared", "--detach")["job"]
+        await_true(origin.disk.sprung, "the sort to begin")
+        bed.kill([origin])
+    expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+    expect_table(client, "t", job)
 
 
 def restarts_between_stages(bed: Testbed, client: Client) -> None:
@@ -81,4 +94,4 @@ CASES = {
     for victim, kind in (("leader", "local"), ("origin", "shared"))
     for fault in FAULTS
 }
-CASES["overlapped_stages"] = restarts_between_stages
+CASES |= {"overlapped_stages": restarts_between_stages, "overlapped_reading": lost_while_reading}

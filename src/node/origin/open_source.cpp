@@ -47,7 +47,7 @@ OpenSource::OpenSource(NodeContext& node, pb::FileName name, const Task& task, p
       name_(std::move(name)),
       task_(task),
       preview_(std::move(preview)),
-      least_wait_ms_(silence_limit_ms(node.cluster.get()->nodes.size()) / 2) {
+      silence_ms_(silence_limit_ms(node.cluster.get()->nodes.size())) {
   metadata.set_open(true);
   // An inventory may show the source to the leader as soon as it is listed.
   std::unique_lock lock(all_.mutex_);
@@ -63,11 +63,12 @@ std::shared_ptr<const Plans::Loaded> OpenSource::plan() {
   for (OpenSources::State& state = all_.open_.at(to_key(name_));;) {
     task_.check();
     const auto [epoch, plan] = all_.plans_.latest(name_.job());
-    // The wait must end: the plan may need a sort that is queued behind one that waits likewise. A run
+    // The wait must end: the plan may need a sort that is queued behind another job's. A run
     // without splitters costs a little more to serve, and one without the model much more.
     const int64_t waited_ms = steady_ms() - began_ms;
     const int64_t read_ms = began_ms - task_.began_ms;
-    if (epoch != 0 || (plan && task_.has_sequel) || waited_ms > least_wait_ms_ + (plan ? 0 : 2 * read_ms)) {
+    if (epoch != 0 || task_.holds_up_another || (plan && task_.has_sequel) ||
+        waited_ms > (plan ? silence_ms_ / 2 : 2 * (silence_ms_ + read_ms))) {
       log("input_read", "in {} ms; after {} ms more, the sort goes on with {}", read_ms, waited_ms,
           epoch != 0 ? "the plan"
           : plan     ? "only the model"

@@ -58,7 +58,7 @@ class OpenSource {
   const pb::FileName name_;
   const Task& task_;
   const Preview preview_;
-  const int64_t least_wait_ms_;
+  const int64_t silence_ms_;  // which a lost node or leader may cost the plan
 };
 
 }  // namespace prefixsort

@@ -156,7 +156,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   SourceDigester digester(node, command, pieces, reading);
   const uint64_t free_bytes = usable_memory_bytes();
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
-  const bool is_small = is_small_sort(node.limits, command);
+  const bool is_small = task.is_beside || is_small_sort(node.limits, command);
   SortMemory::Token memory = is_small ? node.sort_memory.take_any([&] { task.check(); }).token
                                       : node.sort_memory.take([&] { task.check(); });
   if (!is_small) trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
@@ -200,7 +200,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   };
   const uint64_t file_bytes =
       files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : expected_bytes;
-  if (!sieve && should_pack(command, {expected_bytes, file_bytes, memory_bytes}, input)) {
+  if (!sieve && !is_small && should_pack(command, {expected_bytes, file_bytes, memory_bytes}, input)) {
     return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
       vouch(totals, metadata);
       describe(totals);
@@ -319,8 +319,19 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
 
 }  // namespace
 
+constexpr uint64_t kLeastSortBytes = 16 << 20;
+
+bool fits_beside(const Limits& limits, const pb::SortSplits& command) {
+  const uint64_t bytes = command.has_chunks()
+                             ? command.expected_bytes()
+                             : (command.listing().megabytes() << 20) / std::max(1U, command.split_count()) *
+                                   to_ids(command.splits()).size();
+  return command.input_kind() != pb::INPUT_LOCAL && !command.later_night() && !command.has_removals() &&
+         command.early_plan().empty() &&
+         limits.beside_sort_bytes >= std::max(kLeastSortBytes, bytes / kMostRuns);
+}
+
 bool is_small_sort(const Limits& limits, const pb::SortSplits& command) {
-  constexpr uint64_t kLeastSortBytes = 16 << 20;
   return command.has_chunks() && command.later_night() && !command.has_removals() &&
          limits.beside_sort_bytes >= std::max(kLeastSortBytes, 4 * command.expected_bytes());
 }
