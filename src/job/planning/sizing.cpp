@@ -176,7 +176,11 @@ float stray_of(const SourceSet& source_set, const pb::Plan& plan, float skew) {
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                    const KeyList& sample) {
   const uint64_t all_bytes = bytes_for_ranges(source_set, cluster, sizing);
-  for (uint64_t wanted = sizing.ranges;;) {
+  // An open source's sample is of random lines. With fewer, some range would get three times its share.
+  constexpr uint64_t kLeastSamplesPerRange = 12;
+  const uint64_t most =
+      source_set.is_open ? std::max(sample.size() / kLeastSamplesPerRange, cluster.nodes) : UINT64_MAX;
+  for (uint64_t wanted = std::min(sizing.ranges, most);;) {
     // With only a range or two a node, none can make up for another, so each node gets the same.
     const bool few = wanted < 3 * cluster.nodes;
     if (few && wanted > cluster.nodes) wanted -= wanted % cluster.nodes;
