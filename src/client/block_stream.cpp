@@ -41,6 +41,7 @@ void BlockStream::request() {
   read.set_max_bytes(batch_bytes_);
   if (place_.ordinal) {
     read.set_ordinal(slice().begin);
+    if (slice().end - slice().begin == 1) read.set_to("");  // so only that key is sent
     if (place_.from.size() <= kMostHintBytes) read.set_hint(place_.from);
   } else {
     read.set_key(place_.from);

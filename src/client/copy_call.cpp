@@ -82,7 +82,11 @@ bool CopyCall::poll(const Accept& accept, int64_t wait_ms) {
   }
   if (auto finished = next_within(std::clamp<int64_t>(next_try_ms_ - steady_ms(), 0, wait_ms))) {
     if (take(*finished, accept)) return true;
-    ask_another();
+    // The view may be from before a repair, so the next poll asks where the range is now.
+    if (!ask_another() && asked_ms_.empty() && !std::exchange(has_run_out_, true)) {
+      next_try_ms_ = 0;
+      return false;
+    }
   } else if (steady_ms() < next_try_ms_) {
     return false;
   } else if (!ask_another() && (asked_ms_.empty() || steady_ms() - started_ms_ >= kLocateEveryMs)) {

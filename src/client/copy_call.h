@@ -46,6 +46,7 @@ class CopyCall {
   std::optional<std::string> own_answer_;
   std::map<NodeId, int64_t> asked_ms_;  // the calls in flight, and since when they are waited for
   std::set<NodeId> failed_;             // since the range was last located
+  bool has_run_out_ = false;            // of holders to ask
   int64_t started_ms_ = 0;
   int64_t next_try_ms_ = 0;
   int64_t overdue_ms_ = 0;

@@ -27,15 +27,17 @@ bool CdxMatches::is_worth_seeking() {
 }
 
 std::optional<CdxMatches::Stretch> CdxMatches::stretch(KeyBounds bounds) {
-  constexpr int64_t kMostLines = 16 << 10;
+  constexpr int64_t kCreditPerLine = 8;
   const KeyBounds& wanted = query_.bounds();
   bounds.from = std::max(bounds.from, wanted.from);
   if (!bounds.to || (wanted.to && wanted.to < bounds.to)) bounds.to = wanted.to;
   std::string lead_in = bounds.from;
   collapser_ = query_.collapser();
-  for (int64_t lines = 16; !collapser_.is_settled() && lead_in > wanted.from && !bounds.is_empty();
-       lines *= 4) {
-    if (lines > kMostLines) return std::nullopt;
+  bool has_lines = false;
+  if (!collapser_.is_settled()) read(bounds, [&](const Entry&) { return std::exchange(has_lines, true); });
+  for (int64_t lines = 16; !collapser_.is_settled() && lead_in > wanted.from && has_lines; lines *= 4) {
+    lead_in_credit_ -= kCreditPerLine * lines;
+    if (lead_in_credit_ < 0) return std::nullopt;
     lead_in = step(lead_in, -lines).value_or(wanted.from);
     scan({{bounds.from, bounds.from}, lead_in}, nullptr);
   }
@@ -65,13 +67,15 @@ void CdxMatches::scan(const Stretch& stretch, const Take& take) {
   read({stretch.lead_in, stretch.bounds.to}, [&](const Entry& entry) {
     CdxLine line(entry.key);
     count_read_(line.text().size());
+    const bool leads_in = entry.key < stretch.bounds.from;
+    lead_in_credit_ += leads_in ? 0 : 1;
     resumed_copies_ = start.pass(line.text(), entry.count);
     const uint64_t count = entry.count - resumed_copies_;
     // First, as in pywb, so that filters see what the answer shows.
     if (query_.resolves_revisits()) resolver.resolve(line);
     if (count == 0 || !query_.matches(line)) return true;
     const uint64_t kept = collapser_.kept(line, count);
-    return wants_more = kept == 0 || entry.key < stretch.bounds.from || take(line, kept);
+    return wants_more = kept == 0 || leads_in || take(line, kept);
   });
   if (wants_more) start.check_passed();
 }

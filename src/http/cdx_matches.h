@@ -22,7 +22,8 @@ class CdxMatches {
     std::string lead_in;  // `collapse` must see the lines from this key on
   };
   Stretch all() const { return {query_.bounds(), query_.bounds().from}; }
-  // The lines within these bounds and the query's. None if `collapse` would have to look very far back.
+  // The lines within these bounds and the query's. None once `collapse` has had to look so far back that a
+  // scan is quicker.
   std::optional<Stretch> stretch(KeyBounds bounds);
   // A key about so many lines above this one, or below it. None if that is outside the query's bounds.
   std::optional<std::string> step(std::string key, int64_t lines);
@@ -44,6 +45,7 @@ class CdxMatches {
   std::set<std::string> hidden_prefixes_;  // that steps have ended in, so they may be long, and are not read
   CdxCollapser collapser_;
   uint64_t resumed_copies_ = 0;
+  int64_t lead_in_credit_ = 64 << 10;  // each line within a stretch earns one
 };
 
 }  // namespace prefixsort
