@@ -56,14 +56,16 @@ def in_use(bed: Testbed, token: str) -> Iterator[list[float]]:
     allowed: list[float] = []
     ended = threading.Event()
 
-    def keep_reading(node: Node) -> None:
+    def keep_reading(node: Node, path: str) -> None:
         while not ended.wait(0.02):
             began = time.monotonic()
-            if ask(bed, node, READ, token)[0] == 200:
+            if ask(bed, node, path, token)[0] in (200, 403):
                 allowed.append(began)
 
     with ThreadPoolExecutor(2 * len(bed.nodes)) as pool:
-        readers = pool.map(keep_reading, 2 * bed.nodes)
+        # A 403 too shows that a node accepts the token, and it needs no other node for that.
+        paths = [path for path in (READ, "/v1/jobs") for _ in bed.nodes]
+        readers = pool.map(keep_reading, 2 * bed.nodes, paths)
         try:
             yield allowed
         finally:
