@@ -1,6 +1,6 @@
 // One node's CPU time in the exchange, as origin and as owner, in one thread and with no network.
 //
-//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|cpu [avx2]
+//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole [avx2]
 //
 // FILE's lines are dealt to the origins, each of which packs its share as a run under FOLDER, untimed. Each
 // range then goes from the runs to a segment and a recovery file. A node serves as many slices as it pulls,
@@ -78,13 +78,11 @@ SourceRuns pack_run(const SortedKeys& keys, const Plan& plan, const Path& path, 
   return open_run(path);
 }
 
-Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, bool whole,
-               std::string_view packing) {
+Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, bool whole) {
   KeyList splitters;
   for (size_t range = 1; range < ranges; ++range) splitters.add(keys[keys.size() * range / ranges].key, 0);
   pb::SharedPlan message;
   message.set_splitters(splitters.stored());
-  message.set_optimize_cpu(packing == "cpu");
   pb::TrainModels training;
   training.set_wants_whole_keys(whole);
   training.set_max_bytes(256 << 10);
@@ -93,7 +91,6 @@ Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, 
   message.mutable_models()->set_whole_keys(whole);
   Plan plan(message);
   plan.packing.long_heads = plan.packing.has_tail_code();
-  if (packing == "cpu") plan.packing.codec = Codec::kNone;
   return plan;
 }
 
@@ -124,12 +121,8 @@ void measure(const std::vector<SourceRuns>& sources, const std::deque<SliceTable
     RangePull pull(channel, budget, plan.packing, sources.size());
     pull.settle_order(bounds);
     const double settled_s = cpu_seconds() - channel.seconds;
-    RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0},
-                            plan.packing.model_for_files());
-    SegmentWriter::Options options{.bounds = bounds,
-                                   .model = plan.packing.model_for_files(),
-                                   .codec = segment_codec(plan.packing),
-                                   .recovery = &recovery};
+    RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0}, plan.packing.model);
+    SegmentWriter::Options options{.bounds = bounds, .model = plan.packing.model, .recovery = &recovery};
     options.layout.set_part_bytes(256 << 20);
     SegmentWriter writer(File::create(folder / "segment"), options);
     pull.merge(writer);
@@ -168,11 +161,11 @@ void measure(const std::vector<SourceRuns>& sources, const std::deque<SliceTable
 
 int main(int count, char** words) {
   using namespace prefixsort;
-  if (count != 7 && count != 8) {
-    fmt::print(stderr, "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|cpu [avx2]\n");
+  if (count != 6 && count != 7) {
+    fmt::print(stderr, "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole [avx2]\n");
     return 2;
   }
-  if (count == 8) cpu_level = std::min(cpu_level, CpuLevel::kAvx2);
+  if (count == 7) cpu_level = std::min(cpu_level, CpuLevel::kAvx2);
   const Path folder = words[4];
   std::vector<SourceRuns> sources;
   std::deque<SliceTable> tables;
@@ -184,7 +177,7 @@ int main(int count, char** words) {
     for (const Entry& entry : keys) input.add(entry.key, entry.count);
     // The model's source is as large as one of 16, however many there are.
     plan = make_plan(keys, std::stoul(words[3]), write_sample(deal(keys, 1, 16)[0], folder / "run"),
-                     words[5] == std::string("whole"), words[6]);
+                     words[5] == std::string("whole"));
     for (const SortedKeys& share : deal(keys, std::stoul(words[2]), 1))
       sources.push_back(pack_run(share, *plan, folder / "run", tables.emplace_back()));
   }

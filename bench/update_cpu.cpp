@@ -34,7 +34,7 @@ class TimedChannel : public TestChannel {
 };
 
 File write_base(std::span<const Entry> keys, const pb::Layout& layout, const Path& path) {
-  KeyFileWriter file(File::create(path), {.codec = segment_codec({})});
+  KeyFileWriter file(File::create(path), {.codec = Codec::kLight});
   const Bounds all;
   RangeSummary summary(file, all, layout);
   for (Entry entry : keys) {

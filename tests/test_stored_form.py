@@ -21,7 +21,7 @@ def mirror(cluster, *words):
     return job
 
 
-def test_copies_are_alike_and_small_unless_cpu_is_to_be_spared(make_cluster):
+def test_copies_are_alike_and_small_even_if_cpu_is_to_be_spared(make_cluster):
     cluster = make_cluster(nodes=8)
     run("gen", "captures", "--size", "200M", "--shards", "8", "--dir", cluster.inputs)
     sizes = {}
@@ -32,8 +32,8 @@ def test_copies_are_alike_and_small_unless_cpu_is_to_be_spared(make_cluster):
         assert all(one == other for one, other in copies)
         sent = json.loads(cluster.run("job", "report", job).stdout)["bytes"]["mirror"]
         sizes[table] = sum(len(one) for one, _ in copies)
-        assert options or sent < sizes[table], "each file holds the model, which its target has already"
-    assert sizes["t"] < 0.11 * (200 << 20) < sizes["fast"]
+        assert sent < sizes[table], "each file holds the model, which its target has already"
+    assert max(sizes.values()) < 0.11 * (200 << 20)
     cluster.run("verify", "t")
 
     cluster.kill("n5" if cluster.leader() != "n5" else "n6")

@@ -177,11 +177,10 @@ class TestExchange {
     settled();
     const Path segment = folder.new_path();
     const Path recovery = folder.new_path();
-    RecoveryWriter recovery_writer(File::create(recovery), source_set, covers,
-                                   options.packing.model_for_files());
+    RecoveryWriter recovery_writer(File::create(recovery), source_set, covers, options.packing.model);
     SegmentWriter writer(File::create(segment), {.bounds = options.bounds,
                                                  .layout = layout,
-                                                 .model = options.packing.model_for_files(),
+                                                 .model = options.packing.model,
                                                  .recovery = &recovery_writer});
     range.merge(writer);
     pb::SegmentMetadata metadata;

@@ -18,10 +18,6 @@ struct LongKeyTurns {
   Slots turn{1, Rank::kLongKeyTurn};
 };
 
-inline Codec segment_codec(const Packing& packing) {
-  return packing.fast_network ? Codec::kFast : Codec::kLight;
-}
-
 // Writes a *segment*: a finished range's keys, its order and its parts, with metadata of what it adds up to.
 // It takes the keys in a given order and never changes it: a key out of place is an error.
 // The metadata is taken from the packed blocks, decoded again. So a digest that adds up proves the stored

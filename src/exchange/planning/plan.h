@@ -29,9 +29,6 @@ struct Packing {
   bool whole_keys = false;    // a slice goes whole, in one round, if it can pay for that
   bool long_heads = false;    // a CDX line's first head takes in its timestamp, if its slice can pay for that
 
-  const std::shared_ptr<const KeyModel>& model_for_files() const {
-    return fast_network ? KeyModel::none() : model;
-  }
   bool has_tail_code() const;
   // Whether slices that can pay for it travel as the blocks of a packed run.
   bool sends_blocks() const { return whole_keys || (long_heads && has_tail_code()); }

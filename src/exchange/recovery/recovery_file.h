@@ -18,8 +18,7 @@ std::vector<bool> positions_of(const Ids& source_set, const Ids& sources);
 // It has the segment's model, which a rebuilt segment takes from it.
 class RecoveryWriter {
  public:
-  RecoveryWriter(File file, const Ids& source_set, const Ids& covers, std::shared_ptr<const KeyModel> model,
-                 Codec codec = Codec::kSmall);
+  RecoveryWriter(File file, const Ids& source_set, const Ids& covers, std::shared_ptr<const KeyModel> model);
 
   bool covers(uint32_t position) const { return covered_.at(position); }
   // Every key of the range is either added, if a covered source has it, or passed.

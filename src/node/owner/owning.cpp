@@ -48,7 +48,7 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
   const Draft segment(node.store.draft_path());
   const Draft recovery(node.store.draft_path());
   // A segment that only serves to make a delta is not packed.
-  const auto& model = command.has_update() ? KeyModel::none() : packing.model_for_files();
+  const auto& model = command.has_update() ? KeyModel::none() : packing.model;
   {
     RemoteSlices channel(node, task, job, source_set, opening_of(command),
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
@@ -65,14 +65,13 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
     std::optional<RecoveryWriter> recovery_writer;
     if (command.has_recovery_target() && !command.has_update()) {
       recovery_writer.emplace(File::create(recovery.path()), source_set,
-                              sources_on_this_machine(node, source_set), model,
-                              packing.fast_network ? Codec::kFast : Codec::kSmall);
+                              sources_on_this_machine(node, source_set), model);
     }
     SegmentWriter writer(node.create_cold(segment),
                          {.bounds = bounds,
                           .layout = command.layout(),
                           .model = model,
-                          .codec = command.has_update() ? Codec::kNone : segment_codec(packing),
+                          .codec = command.has_update() ? Codec::kNone : Codec::kLight,
                           .all_new = command.uses_base() && command.base_slices().empty(),
                           .recovery = recovery_writer ? &*recovery_writer : nullptr,
                           .turns = &node.long_key_turns,

@@ -139,7 +139,7 @@ void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, c
   try {
     if (command.has_recovery_target() && !metadata.change().none()) {
       outcome.mutable_spending()->set_recovery_begun(true);
-      const auto model = node.plan(job, command.plan_epoch())->plan.packing.model_for_files();
+      const auto model = node.plan(job, command.plan_epoch())->plan.packing.model;
       pb::Receipt receipt =
           grouped ? grouped->send(small, model, task)
                   : send_delta(node, large, name, command.recovery_target(), model, charge, task);
