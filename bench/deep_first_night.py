@@ -1,0 +1,79 @@
+"""What a first night costs as one node's input grows to many times its memory. Every table is checked."""
+
+import argparse
+import contextlib
+import json
+import os
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+from bench.rig.answers import Totals, add_up, check_parts, summarize
+from bench.rig.product import TABLE, Product, ProductOptions, start_product
+from bench.rig.shell import BUILD, BenchError, Command, run
+from bench.rig.traffic import cpu_seconds
+from bench.rig.workload import Workload
+
+NODES = 4
+SHARDS = 16
+
+
+def generate(options: argparse.Namespace, folder: Path, size: int) -> Totals:
+    """The files are zstd, so that the input does not take more disk than the job."""
+    folder.mkdir(parents=True)
+    script = '"$0" gen "$1" --bytes "$2" --shards "$3" --shard "$4" | zstd -q -1 -o "$5" && zstd -dc "$5"'
+    start: Command = ["sh", "-c", script, options.binary, options.kind, str(size), str(SHARDS)]
+    return add_up(summarize([[*start, str(shard), folder / f"{shard}.zst"] for shard in range(SHARDS)], NODES))
+
+
+def disk_bytes(product: Product) -> int:
+    """Of the nodes' files, also those that have no name."""
+    paths = [path for pid in product.pids for path in Path(f"/proc/{pid}/fd").iterdir()]
+    blocks = {}
+    for path in paths + [*product.work.glob("n*/data/*/*"), *product.work.glob("n*/scratch/*")]:
+        with contextlib.suppress(OSError):
+            if os.path.realpath(path).startswith(str(product.work)):
+                blocks[path.stat().st_ino] = path.stat().st_blocks
+    return 512 * sum(blocks.values())
+
+
+def measure(options: argparse.Namespace, times: int, work: Path) -> None:
+    totals = generate(options, work / "keys" / "n1", times * options.memory_mib << 20)
+    choices = ProductOptions(NODES, f"{options.memory_mib}M", "never", "bytes")
+    workload = Workload(work, work, totals, 0)
+    with start_product(Product("", options.binary, choices, None, workload, work / "cluster")) as product:
+        report = product.work / "report.json"
+        job: Command = ["submit", TABLE, "--local", work / "keys/{node}/*", "--nodes=n1", "--mirror=never"]
+        began, cpu, peak = time.monotonic(), cpu_seconds(product.pids), 0
+        with ThreadPoolExecutor() as pool:
+            submit = pool.submit(run, product.command(*job, "--report", report))
+            while not wait([submit], times / 100).done:
+                peak = max(peak, disk_bytes(product))
+            submit.result()
+        seconds, cpu = time.monotonic() - began, cpu_seconds(product.pids) - cpu
+        reported = json.loads(report.read_text())["distinguishing_prefix_sum"]
+        if check_parts(product.part_readers(), totals, NODES) != reported:
+            raise BenchError("wrong answer: the report has another D than the table")
+        sizes = [path.stat().st_size for path in product.work.glob("n*/data/*/segment-*")]
+    print(
+        f"{times} times memory: {seconds * 1e9 / totals.bytes:.1f} s a GB, {cpu * 1e9 / totals.bytes:.1f} of CPU;",
+        f"disk peak {peak / totals.bytes:.2f} N; largest range {max(sizes) * len(sizes) / sum(sizes):.1f} x mean",
+        flush=True,
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=lambda path: Path(path).resolve(), default=BUILD / "prefixsort")
+    parser.add_argument("--kind", default="captures", help="of `prefixsort gen`")
+    parser.add_argument("--memory-mib", type=int, default=64)
+    parser.add_argument("times", type=int, nargs="*", default=[4, 16, 128])
+    options = parser.parse_args()
+    for times in options.times:
+        with tempfile.TemporaryDirectory() as work:
+            measure(options, times, Path(work))
+
+
+if __name__ == "__main__":
+    main()
