@@ -104,10 +104,11 @@ struct Bench {
   Plan packed(bool serves) const {
     Stopwatch watch;
     LineReader input(open_files(files));
-    std::optional<SampleSorter> sorter(std::in_place, input, options);
-    const Totals totals = sorter->totals();
     KeySampler sampler(5 << 20);
-    sorter->sample(sampler.taker());
+    SampleSorter::Options sampled = options;
+    sampled.sample = sampler.taker();
+    std::optional<SampleSorter> sorter(std::in_place, input, sampled);
+    const Totals totals = sorter->totals();
     const KeyList sample = sampler.finish();
     watch.lap("deal", totals.bytes);
     Plan plan = plan_for(*sorter, sample);

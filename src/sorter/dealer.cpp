@@ -156,21 +156,27 @@ void LineSample::add(std::string_view key) {
   copy_text(key, text_.extend(key.size()));
 }
 
-void LineSample::draw_from(std::string_view lines) {
-  while (next_ < lines.size()) {
-    const size_t start = lines.substr(0, next_).rfind('\n') + 1;
-    add(lines.substr(start, lines.find('\n', next_) - start));
+void LinePicker::pick(std::string_view lines, const std::function<void(std::string_view)>& take) {
+  while (next < lines.size()) {
+    const size_t start = lines.substr(0, next).rfind('\n') + 1;
+    take(lines.substr(start, lines.find('\n', next) - start));
     // Steps vary, or input with a period could hide from them.
-    next_ += 1 + (step_bytes_ / 2) + (checksum({}, ++drawn_) % step_bytes_);
-    if (bytes() + (size() * sizeof(KeyRef)) <= most_bytes_ || size() <= 2) continue;
+    next += 1 + (step_bytes / 2) + (checksum({}, ++picked) % step_bytes);
+  }
+  next -= lines.size();
+}
+
+void LineSample::draw_from(std::string_view lines) {
+  picker_.pick(lines, [&](std::string_view key) {
+    add(key);
+    if (bytes() + (size() * sizeof(KeyRef)) <= most_bytes_ || size() <= 2) return;
     LineSample half;
-    for (size_t at = drawn_ % 2; at < size(); at += 2)
+    for (size_t at = picker_.picked % 2; at < size(); at += 2)
       half.add(text_.view().substr(keys_[at].offset, keys_[at].length));
     text_ = std::move(half.text_);
     keys_ = std::move(half.keys_);
-    step_bytes_ *= 2;
-  }
-  next_ -= lines.size();
+    picker_.step_bytes *= 2;
+  });
 }
 
 std::vector<Bucket> deal(std::unique_ptr<Chunk> first, const ReadLines& read, Bucket& parent,

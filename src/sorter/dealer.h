@@ -8,11 +8,20 @@
 
 namespace prefixsort {
 
-// Lines at even steps of bytes. The step doubles whenever they outgrow their room. Not thread-safe.
+// Picks the lines that lie at about even steps of bytes, in one text after another.
+struct LinePicker {
+  void pick(std::string_view lines, const std::function<void(std::string_view)>& take);
+
+  uint64_t step_bytes = 1;
+  uint64_t next = 0;  // where the next line to pick lies, in the next text
+  uint64_t picked = 0;
+};
+
+// Keeps such lines. The step doubles whenever they outgrow their room. Not thread-safe.
 class LineSample {
  public:
   explicit LineSample(uint64_t step_bytes = 1, uint64_t most_bytes = 0)
-      : step_bytes_(step_bytes), most_bytes_(most_bytes) {}
+      : picker_{step_bytes}, most_bytes_(most_bytes) {}
 
   void draw_from(std::string_view lines);
   void add(std::string_view key);
@@ -23,10 +32,8 @@ class LineSample {
   SortedKeyCursor sorted() { return {text_.view().data(), keys_}; }
 
  private:
-  uint64_t step_bytes_;
+  LinePicker picker_;
   uint64_t most_bytes_;
-  uint64_t next_ = 0;  // where the next line to draw lies, in the next lines
-  uint64_t drawn_ = 0;
   ByteBuffer text_{0};
   std::vector<KeyRef> keys_;
 };

@@ -13,11 +13,31 @@ namespace {
 constexpr uint64_t kLeastThreadBytes = 48 << 20;
 constexpr uint64_t kPackingBytes = 5 * kMaxKeyBytes;  // for the copies of a long key on its way into a block
 constexpr uint64_t kDealingBytes = Chunk::kMinBytes + (2 * kReaderMemoryBytes);
-constexpr uint64_t kSampleKeys = 16 << 10;
+constexpr uint64_t kSampleKeys = 8 << 10;
 constexpr uint64_t kBucketBytes = 256 << 10;
 constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
 constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files
+
+// Passes on lines with a guess of the front-coded bytes around them. A repeated key takes next to none.
+class WeighedSample {
+ public:
+  WeighedSample(uint64_t step_bytes, const TakeSampleKey& take) : picker_{step_bytes}, take_(take) {}
+
+  void draw_from(std::string_view lines) {
+    const std::scoped_lock lock(mutex_);
+    picker_.pick(lines, [&](std::string_view key) {
+      const uint64_t hash = checksum(key);
+      if (std::exchange(recent_[hash % recent_.size()], hash) != hash) take_(key, picker_.step_bytes * 3 / 4);
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  LinePicker picker_;
+  const TakeSampleKey& take_;
+  std::array<uint64_t, 1024> recent_{};
+};
 
 ReadLines lines_of(StoredLineReader& reader) { return std::bind_front(&StoredLineReader::read, &reader); }
 
@@ -73,14 +93,18 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
   while (all_readers.size() < threads_)
     all_readers.push_back(&siblings.emplace_back(LineReader::SiblingOf{input}));
   ReaderPool readers(all_readers);
+  const std::string_view first_lines = input.peek();
+  const auto bytes = static_cast<uint64_t>(static_cast<double>(options_.expected_bytes) * input.expansion());
+  WeighedSample planners_sample(
+      std::clamp<uint64_t>(bytes / kSampleKeys, 1 << 10, options_.memory_bytes >> 9), options_.sample);
   const ReadLines read = [&](char* out, size_t capacity) {
     const size_t got = ReaderPool::Loan(readers).read(out, capacity);
     options_.progress(got);
+    planners_sample.draw_from({out, got});
     return got;
   };
-  const std::string_view first_lines = input.peek();
-  const auto bytes = static_cast<uint64_t>(static_cast<double>(options_.expected_bytes) * input.expansion());
-  if (bytes > options_.cheap_bytes) spill_codec_ = is_cdx_line(first_lines) ? Codec::kFields : Codec::kLight;
+  packs_spills_ = bytes > options_.cheap_bytes;
+  spill_codec_ = is_cdx_line(first_lines) ? Codec::kFields : Codec::kLight;
   share_memory(bytes);
   Bucket start = are_in_order(first_lines) ? read_start(read, bytes) : Bucket();
   StoredLineReader start_reader(std::move(start.lines), &pool_);
@@ -139,7 +163,7 @@ bool SampleSorter::fits_chunk(const Bucket& bucket) const {
 }
 
 SpillFile::Options SampleSorter::spilling() const {
-  return {options_.scratch, spill_codec_, options_.bypass_cache, piece_bytes_};
+  return {options_.scratch, packs_spills_ ? spill_codec_ : Codec::kNone, options_.bypass_cache, piece_bytes_};
 }
 
 // Lines that fit memory get buckets that fit the cache. Those that must spill get few, since a piece is about
@@ -183,6 +207,7 @@ void SampleSorter::share_out(LineSample& sample, size_t begin, size_t end) {
 void SampleSorter::deal_again(size_t index) {
   Bucket parent = std::move(buckets_[index]);
   buckets_.erase(buckets_.begin() + static_cast<ptrdiff_t>(index));
+  packs_spills_ = parent.bytes > options_.cheap_bytes;
   Dealing dealing = dealing_for(parent.bytes + (parent.keys * sizeof(KeyRef)));
   // Its own pages are free as soon as they are read.
   uint64_t own_bytes = 0;
@@ -233,14 +258,12 @@ std::pair<std::string, std::string> SampleSorter::first_and_last_key(size_t most
 }
 
 // Neighbours in a sample share less than true ones do, so the estimate is high.
-uint64_t SampleSorter::sample(const TakeSampleKey& take) {
+uint64_t SampleSorter::estimate_front_coded_bytes() {
   uint64_t all_bytes = 0;
   for (SortedKeyCursor keys = sample_.sorted(); keys.next();) {
     const Entry& entry = keys.entry();
-    const uint64_t bytes =
+    all_bytes +=
         1 + (totals_.bytes / sample_.size() * (entry.key.size() - entry.lcp + 1) / (entry.key.size() + 1));
-    take(entry.key, bytes);
-    all_bytes += bytes;
   }
   return all_bytes;
 }

@@ -24,6 +24,7 @@ class SampleSorter {
     Path scratch;
     bool bypass_cache = false;  // see base/direct_io.h
     uint64_t cheap_bytes = 0;   // the largest input whose lines may be spilled unpacked
+    TakeSampleKey sample = [](std::string_view, uint64_t) {};  // gets keys in the order of the input
     // Called often, on any thread, with the bytes of input just read. It may throw to stop.
     std::function<void(uint64_t)> progress = [](uint64_t) {};
   };
@@ -36,8 +37,7 @@ class SampleSorter {
   // As far as the splitters prove it. If that is less than `wanted`, some buckets are sorted to prove more.
   uint64_t prefix_credit(uint64_t wanted = 0) const;
   std::pair<std::string, std::string> first_and_last_key(size_t most_bytes) const;
-  // Gives keys with weights that add up to an estimate of the front-coded bytes, and returns that.
-  uint64_t sample(const TakeSampleKey& take);
+  uint64_t estimate_front_coded_bytes();
   // Gives stretches of neighbouring keys from all over, in order, with about so many front-coded bytes.
   void preview(uint64_t bytes, const std::function<void(const Entry&)>& take) const;
 
@@ -64,6 +64,7 @@ class SampleSorter {
   uint64_t pages_bytes_ = 0;
   bool spills_all_ = false;
   PagePool pool_;
+  bool packs_spills_ = false;  // of the latest pass
   Codec spill_codec_ = Codec::kNone;
   Totals totals_;
   LineSample sample_;

@@ -105,11 +105,12 @@ bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineRea
 Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
                      uint64_t expected_bytes,
                      const std::function<pb::SourceMetadata(const Totals&)>& describe) {
-  const SampleSorter::Options options = sorter_options(node, task, expected_bytes);
+  KeySampler sampler(node.limits.sample_bytes);
+  SampleSorter::Options options = sorter_options(node, task, expected_bytes);
+  options.sample = sampler.taker();
   SampleSorter sorter(input, options);
   pb::SourceMetadata metadata = describe(sorter.totals());
-  KeySampler sampler(node.limits.sample_bytes);
-  metadata.set_front_coded_bytes(sorter.sample(sampler.taker()));
+  metadata.set_front_coded_bytes(sorter.estimate_front_coded_bytes());
   const auto cluster = node.cluster.get();
   const ClusterShape shape{.nodes = cluster->nodes.size(), .memory_bytes = cluster->memory_bytes};
   metadata.set_prefix_credit(sorter.prefix_credit(wanted_credit(metadata.front_coded_bytes(), shape)));
