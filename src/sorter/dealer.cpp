@@ -8,8 +8,6 @@
 namespace prefixsort {
 namespace {
 
-static int knob(const char* n, int d) { return getenv(n) ? atoi(getenv(n)) : d; }
-const int PF = knob("PF", 0);
 // Each has a stretch of the buckets, so that the disk is freed as they are sorted.
 constexpr size_t kSpillFiles = 8;
 using SpillFiles = std::array<std::shared_ptr<SpillFile>, kSpillFiles>;
@@ -67,7 +65,6 @@ class Dealer {
     for (size_t first = 0; first < keys.size(); first += numbers.size()) {
       const auto batch = keys.subspan(first, std::min(numbers.size(), keys.size() - first));
       self.tree_.classify(text, batch, numbers.data());
-      if (PF == 3) for (size_t i = 0; i < batch.size(); ++i) for (size_t a = 0; a < 192; a += 64) __builtin_prefetch(ends[numbers[i]].at + a);
       for (size_t i = 0; i < batch.size(); ++i) {
         const Padded line({text + batch[i].offset, batch[i].length + 1});
         End& end = ends[numbers[i]];
@@ -79,9 +76,8 @@ class Dealer {
         }
         char* const out = std::exchange(end.at, end.at + line.size());
         end.room_bytes -= line.size();
-        if (PF == 0) for (size_t ahead = 128; ahead < 256; ahead += 64) __builtin_prefetch(out + line.size() + ahead, 1, 2);
-        if (PF == 2) { for (size_t ahead = 128; ahead < 256; ahead += 64) __builtin_prefetch(out + line.size() + ahead, 1, 2);
-          if (line.size() > 256) for (size_t ahead : {0, 64, 256, 320, 384}) __builtin_prefetch(out + line.size() + ahead, 1, 2); }
+        for (size_t ahead = 128; ahead < 256; ahead += 64)
+          __builtin_prefetch(out + line.size() + ahead, 1, 2);
         copy_text(line, out);
       }
     }

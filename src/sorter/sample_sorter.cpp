@@ -14,8 +14,7 @@ constexpr uint64_t kLeastThreadBytes = 48 << 20;
 constexpr uint64_t kPackingBytes = 5 * kMaxKeyBytes;  // for the copies of a long key on its way into a block
 constexpr uint64_t kDealingBytes = Chunk::kMinBytes + (2 * kReaderMemoryBytes);
 constexpr uint64_t kSampleKeys = 8 << 10;
-static int knob(const char* n, int d) { return getenv(n) ? atoi(getenv(n)) : d; }
-const uint64_t kBucketBytes = knob("BKT", 256) << 10;
+constexpr uint64_t kBucketBytes = 256 << 10;
 constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
 constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files

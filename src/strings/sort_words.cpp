@@ -15,7 +15,6 @@
 #define HWY_TARGET_INCLUDE "strings/sort_words.cpp"
 #include <hwy/foreach_target.h>  // NOLINT(misc-header-include-cycle)
 
-#include <hwy/contrib/sort/traits-inl.h>
 #include <hwy/contrib/sort/traits128-inl.h>
 #include <hwy/contrib/sort/vqsort-inl.h>
 #include <hwy/highway.h>
@@ -66,29 +65,7 @@ void vqsort(std::span<KeyRef> keys) {
 #endif
 }
 
-void sort_words(std::span<KeyRef> keys);
-static const bool U64 = getenv("U64");
-void sort_narrow(std::span<KeyRef> keys) {
-  HWY_ALIGN std::array<uint64_t, 4096 + 64> words;
-  std::array<KeyRef, 4096> copies;
-  const uint64_t mask = std::bit_ceil(keys.size()) - 1;
-  const size_t count = keys.size();
-  for (size_t i = 0; i < count; ++i) { copies[i] = keys[i]; words[i] = (keys[i].word & ~mask) | i; }
-  const vectors::SortTag<uint64_t> tag;
-  const vectors::detail::SharedTraits<vectors::detail::TraitsLane<vectors::detail::OrderAscending<uint64_t>>> traits;
-  HWY_ALIGN std::array<uint64_t, hwy::SortConstants::BufNum<uint64_t>(HWY_LANES(uint64_t))> buffer;
-  vectors::detail::Generator random(count);
-  vectors::detail::Recurse(tag, traits, words.data(), words.data() + count, count, buffer.data(), random, (2 * std::bit_width(count)) + 4);
-  uint64_t last = 0;
-  for (size_t i = 0; i < count; ++i) {
-    const KeyRef key = copies[words[i] & mask];
-    size_t at = i;
-    if (key.word < last) [[unlikely]] { for (; at > 0 && keys[at - 1].word > key.word; --at) keys[at] = keys[at - 1]; } else last = key.word;
-    keys[at] = key;
-  }
-}
 void sort_words(std::span<KeyRef> keys) {
-  if (U64 && keys.size() > 32 && keys.size() <= 4096) return sort_narrow(keys);
   // vqsort pads with the largest word, and would mix up its padding with keys that have it.
   if (keys.size() > 32) {
     const auto largest =
