@@ -44,6 +44,11 @@ def tiny_keys(rng):
     ]
 
 
+def after_urls(make_shares):
+    """A sort chooses its way by the first lines."""
+    return lambda rng: [urls(40_000) + share for share in make_shares(rng)]
+
+
 INPUTS = {
     "urls": many_urls,
     "deep": lambda rng: under_stems(rng, 64, 30_000),
@@ -52,6 +57,7 @@ INPUTS = {
     "huge": lambda rng: FAMILIES["huge_keys"](rng, NODES, 150 << 20),
     "huge_twins": huge_twins,
 }
+INPUTS |= {f"{name}_after_urls": after_urls(INPUTS[name]) for name in ("deep", "huge", "huge_twins")}
 
 
 @pytest.mark.parametrize("name", INPUTS)

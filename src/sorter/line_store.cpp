@@ -92,6 +92,9 @@ void SpillFile::finish() {
 void SpillFile::read(SpilledLines::Link link, std::string& piece) const {
   piece.resize(link.bytes);
   file_.read_at(link.offset, piece.data(), piece.size());
+  if (options_.bypass_cache)  // so that the next read gets these pages
+    ::posix_fadvise(file_.descriptor(), static_cast<off_t>(link.offset), static_cast<off_t>(link.bytes),
+                    POSIX_FADV_DONTNEED);
   if (checksum(piece) != link.checksum)
     fail(Fault::kDisk, "a scratch file in {} does not hold what was written to it", options_.folder.string());
 }

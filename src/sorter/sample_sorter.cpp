@@ -14,7 +14,6 @@ constexpr uint64_t kLeastThreadBytes = 48 << 20;
 constexpr uint64_t kPackingBytes = 5 * kMaxKeyBytes;  // for the copies of a long key on its way into a block
 constexpr uint64_t kDealingBytes = Chunk::kMinBytes + (2 * kReaderMemoryBytes);
 constexpr uint64_t kSampleKeys = 8 << 10;
-constexpr uint64_t kBucketBytes = 256 << 10;
 constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
 constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files
@@ -173,8 +172,9 @@ Dealing SampleSorter::dealing_for(uint64_t bytes) {
   const uint64_t most = std::clamp<uint64_t>(thread_bytes / PagePool::kPageBytes / 4, 2, kMostBuckets);
   const uint64_t to_fit = 2 * bytes / (chunk_bytes_ - kMaxKeyBytes);
   const uint64_t least = to_fit <= most ? to_fit : static_cast<uint64_t>(std::sqrt(to_fit));
-  const uint64_t wanted =
-      std::min(bytes / kBucketBytes, bytes > 2 * pages_bytes_ ? thread_bytes >> 20 : most);
+  // A small input gets smaller ones, for the sake of its preview.
+  const uint64_t for_cache = std::max(bytes >> 20, std::min<uint64_t>(bytes >> 18, 256));
+  const uint64_t wanted = std::min(for_cache, bytes > 2 * pages_bytes_ ? thread_bytes >> 20 : most);
   return {pool_,
           spilling(),
           pages_bytes_,
