@@ -1,5 +1,7 @@
 #include "protocol/bundles.h"
 
+#include <algorithm>
+
 namespace prefixsort {
 
 void Bundles::take(const pb::Request& request, Respond respond, const Serve& serve) {
@@ -43,7 +45,11 @@ void Bundles::reply_if_stalled(int64_t now_ms, int64_t stall_ms) {
   for (auto& [number, open] : open_) {
     if (!open.respond || open.answers.answers().empty()) continue;
     open.quiet_since_ms = open.quiet_since_ms.value_or(now_ms);
-    if (now_ms - *open.quiet_since_ms < stall_ms) continue;
+    // A check that has passed says nothing, and frees nothing.
+    constexpr int64_t kPatienceWithChecks = 16;
+    const bool has_news =
+        std::ranges::any_of(open.answers.answers(), [](const auto& one) { return !one.body().empty(); });
+    if (now_ms - *open.quiet_since_ms < stall_ms * (has_news ? 1 : kPatienceWithChecks)) continue;
     reply(std::move(lock), number);
     return reply_if_stalled(now_ms, stall_ms);
   }

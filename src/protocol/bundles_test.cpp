@@ -46,7 +46,7 @@ TEST_F(BundlesTest, AStuckCommandKeepsNoOtherAnswerBack) {
   call(3);
   for (const int64_t now_ms : {0, 500}) bundles_.reply_if_stalled(now_ms, 100);
   EXPECT_TRUE(replies_.empty());
-  ends_[2]({});
+  ends_[2]({.body = "outcome"});
   for (const int64_t now_ms : {600, 700}) bundles_.reply_if_stalled(now_ms, 100);
   EXPECT_EQ(answered(0), Positions{2});
   ends_[1]({});

@@ -42,7 +42,6 @@ class PrefixSum {
 // A line keeps what D needs of a segment, so that a later job need not ask its holders.
 void write_line(const pb::SegmentMetadata& metadata, pb::Manifest::Range& line) {
   *line.mutable_kept() = metadata.kept();
-  line.set_parts(metadata.parts());
   line.set_distinct_keys(metadata.distinct_keys());
   if (metadata.read().keys() != metadata.kept().keys()) return;
   line.set_prefix_sum(metadata.prefix_sum());
@@ -112,6 +111,7 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
       entry.set_attempt(shared->second.id());
     }
     write_line(metadata, entry);
+    entry.set_parts(metadata.parts());
   }
   if (base.manifest != nullptr) *result.manifest.mutable_numbers() = to_id_set(numbers);
   Totals due = input;

@@ -50,8 +50,9 @@ class Planner {
   MovePlan plan(bool begun) {
     if (by_bytes_.empty()) return {};
     std::set<NodeId> too_close;
-    for (const auto& [file, job] : live_) {
-      const std::vector<NodeId> two = keepers_of(file);
+    for (const auto& live : live_) {
+      const std::vector<NodeId> two = keepers_of(live.first);
+      for (const NodeId node : two) live_on_[node].push_back(&live);
       if (two.size() == 2 && !world_.copy_sets.apart(two[0], two[1]))
         too_close.insert(two.begin(), two.end());
     }
@@ -86,9 +87,8 @@ class Planner {
     const FileIndex::Files& held = index_.files(node);
     std::map<FileKey, Family> by_base;
     std::set<FileKey> counted;
-    for (auto file = held.begin(); file != held.end(); ++file) {
-      const auto live = live_.find(file->first);
-      if (live == live_.end()) continue;
+    for (const auto* live : live_on_[node]) {
+      const auto file = held.find(live->first);
       FileKey base;
       size_t depth = 0;
       uint64_t bytes = 0;
@@ -223,6 +223,7 @@ class Planner {
   const LiveFiles& live_;
   const std::set<NodeId>& resting_;
   std::vector<double> bytes_;  // once the moves so far are made
+  std::vector<std::vector<const LiveFiles::value_type*>> live_on_{bytes_.size()};  // by node
   std::set<std::pair<double, NodeId>> by_bytes_;
   double mean_ = 0;
   std::list<Move> moves_;

@@ -49,14 +49,20 @@ void Rebalancer::plan() {
   planned_files_ = index_.version();
   next_plan_ms_ = world_.now_ms + kMoveDelayMs;
   if (!evening_out_ && !is_uneven(world_, index_) && tables_.are_apart()) return;
+  constexpr size_t kStripeFiles = 100'000;
+  size_t files = 0;
+  for (NodeId node = 0; node < world_.nodes.size(); ++node) files += index_.files(node).size();
+  stripes_ = 1 + (files / kStripeFiles);
+  ++plans_;
   const LiveFiles live = tables_.live_files();
   // A plan takes a few microseconds a file.
   next_plan_ms_ = world_.now_ms + std::max(kMoveDelayMs, std::ssize(live) / 4);
   MovePlan plan = plan_moves(world_, index_, live, resting, evening_out_);
-  evening_out_ = plan.evens_out;
+  evening_out_ = plan.evens_out || (evening_out_ && empty_plans_ + 1 < stripes_);
   waiting_ = std::move(plan.moves);
   // Moves may be dropped or given up, so a plan that has any is followed by another.
-  planned_files_ = waiting_.empty() ? index_.version() : 0;
+  empty_plans_ = waiting_.empty() ? empty_plans_ + 1 : 0;
+  planned_files_ = waiting_.empty() && empty_plans_ % stripes_ == 0 ? index_.version() : 0;
   has_room_ = true;
 }
 

@@ -15,7 +15,7 @@ class Rebalancer {
  public:
   // Moves are charged to a job, which names their table or dataset.
   struct Tables {
-    std::function<LiveFiles()> live_files;
+    std::function<LiveFiles()> live_files;        // of the stripe
     std::function<bool(uint64_t job)> is_in_use;  // a running job counts on where its files are
     std::function<void(uint64_t job, NodeCommand)> run;
     std::function<void(uint64_t job, const std::vector<PlacedFile>&)> remove;  // from the index, at once
@@ -26,6 +26,10 @@ class Rebalancer {
 
   // `may_start` says that no other work wants the links.
   void advance(bool may_start);
+
+  // A plan takes microseconds for each file. So among very many it covers one *stripe* of each table's keys.
+  size_t stripes() const { return stripes_; }
+  size_t stripe() const { return plans_ % stripes_; }
 
   // The files that may have a third copy on purpose.
   const std::set<FileKey>& in_transit() const { return in_transit_; }
@@ -53,6 +57,9 @@ class Rebalancer {
   uint64_t planned_world_ = 0;    // the versions that the last plan rests on
   uint64_t planned_files_ = 0;
   int64_t next_plan_ms_ = 0;
+  size_t stripes_ = 1;
+  size_t plans_ = 0;
+  size_t empty_plans_ = 0;    // in a row
   bool evening_out_ = false;  // the last plan had moves, so the next goes on to the goal
   bool has_room_ = false;     // for a waiting move, perhaps
 };

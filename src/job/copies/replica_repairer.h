@@ -46,6 +46,9 @@ class ReplicaRepairer {
     return idle() && to_visit_.empty() && !checks_.are_due() &&
            swept_ == Versions(world_.version, subject_.files_version());
   }
+  // Either makes the next `advance` go over all items.
+  bool has_missed_nodes() const { return scanned_.first != world_.version; }
+  bool has_missed_files() const { return idle() && scanned_.second != subject_.files_version(); }
   pb::DiskRefusal refusal() const;  // empty if there is none
   size_t items() const { return subject_.items(); }
   Assessment assess(size_t item);

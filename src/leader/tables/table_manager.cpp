@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/haste.h"
+#include "exchange/planning/plan.h"
 #include "job/versions.h"
 #include "leader/jobs/counting.h"
 
@@ -176,7 +177,11 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
       if (needed.insert(held).second && has(held)) tend(kept(held), RepairLevel::kReadable, now_ms);
     }
   }
-  if (now_ms < next_clearing_ms_) {
+  // Clearing away calls every node, and should not hold up a last count that a client waits for.
+  const bool is_counting = std::ranges::any_of(jobs_.open, [&](uint64_t job) {
+    return context_.records.job(job).state() == pb::JOB_COMMITTED && !context_.records.job(job).is_append();
+  });
+  if (now_ms < next_clearing_ms_ + (is_counting ? 2 * kLongestRestMs : 0)) {
     has_work_ = true;
     return;
   }
@@ -189,7 +194,17 @@ LiveFiles TableManager::live_files() {
   LiveFiles live;
   const auto add = [&](uint64_t job, uint64_t payer) {
     const StoredVersion& version = repairer(job).subject();
-    for (size_t item = 0; item < version.items(); ++item) live[to_key(version.file(item))] = payer;
+    // The same keys of all versions, since their files move together.
+    const StoredVersion& current = repairer(payer).subject();
+    size_t begin = current.items() * rebalancer_.stripe() / rebalancer_.stripes();
+    size_t end = current.items() * (rebalancer_.stripe() + 1) / rebalancer_.stripes();
+    if (begin == end) return;
+    if (job != payer) {
+      std::tie(begin, end) = version.splitters.ranges_within(Bounds::of_range(current.splitters, begin).from,
+                                                             Bounds::of_range(current.splitters, end - 1).to);
+      ++end;
+    }
+    for (size_t item = begin; item < end; ++item) live[version.key(item)] = payer;
   };
   for (const auto& [name, table] : context_.records.tables()) {
     for (const pb::Table::Version& version : table.versions())
@@ -213,9 +228,17 @@ void TableManager::rebalance(int64_t now_ms, bool settled) {
 // The current version has the links first. An older one waits while a later one is being repaired, and its
 // mirror while a later one's runs.
 void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64_t now_ms) {
+  // The loss of a node sets off a pass over every version. Those of a deep table take several turns.
+  constexpr size_t kItemsPerTurn = 100'000;
+  size_t items = 0;
   for (const pb::Table::Version& version : table.versions() | std::views::reverse) {
     const uint64_t job = version.job();
     if (jobs_.open.contains(job)) continue;
+    if (repairer(job).has_missed_nodes() ||
+        (repairer(job).has_missed_files() && now_ms >= kept(job).next_scan_ms)) {
+      has_work_ = true;
+      if (std::exchange(items, items + repairer(job).items()) > kItemsPerTurn) return;
+    }
     // The wall clock spans changes of leader, but may have been set back.
     const int64_t age_ms = std::max(context_.host.unix_ms() - context_.records.job(job).ended_unix_ms(),
                                     now_ms - kept(job).since_ms);
@@ -247,9 +270,6 @@ uint64_t TableManager::add_version(const pb::JobRecord& job, Records::Change& ch
     return other == job.id() ? mirror_state_at_commit(job) : mirror_state(context_.records.job(other));
   });
   change.put_table(spec.table(), table);
-  // Clearing away calls every node, and should not hold up the job's last count.
-  if (const int64_t now_ms = context_.host.steady_ms(); next_clearing_ms_ + kLeaderTickMs < now_ms)
-    next_clearing_ms_ = now_ms + (3 * std::ssize(context_.world.nodes));
   return table.last_number();
 }
 
