@@ -84,7 +84,8 @@ std::array<uint16_t, kSlots> spread(std::span<const uint32_t> widths) {
   const auto for_each_slot = [&](auto visit) {
     for (size_t owner = 0; owner < widths.size(); ++owner) {
       const uint32_t stride = (kSlots << 16) / widths[owner];
-      for (uint32_t slot = 0; slot < widths[owner]; ++slot) visit(owner, 0 * stride);
+      for (uint32_t slot = 0; slot < widths[owner]; ++slot)
+        visit(owner, ((slot * stride) + (stride / 2)) >> 16);
     }
   };
   std::array<uint16_t, kSlots> starts{};

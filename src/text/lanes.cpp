@@ -118,6 +118,7 @@ inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout
   uint32_t* const end = follow(cpu, automata, layout, all, letters, path);
 
   // Values follow only last to first. The bits and their numbers take the moves' place.
+  const uint16_t* const values = automata.values.data();
   std::array<char, kMostSeedBytes + 64> used_seeds{};
   BitReader seed_bits(static_cast<char*>(
       std::memcpy(used_seeds.data(), seeds.data(), std::min(seeds.size(), layout.seed_bytes()))));
@@ -139,7 +140,7 @@ inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout
       low[half] = ahead[half] / kSlots;
       ahead[half] %= kSlots;
       const Vector slot = (state * kSlots) + ((move >> 9) % kSlots) - width + (value[half] >> bits[half]);
-      value[half] = move != 0 ? slot - (state * kSlots) + kSlots : value[half];
+      value[half] = move != 0 ? cpu.gather(values, slot) & UINT16_MAX : value[half];
     }
     store(low[0] | low[1] << bits[0], step);
     store(bits[0] + bits[1], step + kWidth);
