@@ -75,7 +75,7 @@ inline uint32_t* follow(Vectors cpu, const Automata& automata, const Layout& lay
     return (letter * states[half]) + first_row[half];
   };
 #pragma unroll
-  for (size_t half = 0; half < 4; ++half) {
+  for (size_t half = 0; half < 2; ++half) {
     const Automata::Member* const members = automata.members.data();
     at[half] = layout.starts(half);
     ends[half] = at[half] + layout.sizes(half, all);
@@ -89,11 +89,9 @@ inline uint32_t* follow(Vectors cpu, const Automata& automata, const Layout& lay
     next_row[half] = row_at(half, at[half] + 1);
     store(state[half], path + (half * kWidth));
   }
-  for (path += kLanes;
-       mask_of((at[0] < ends[0]) | (at[1] < ends[1]) | (at[2] < ends[2]) | (at[3] < ends[3])) != 0;
-       path += kLanes) {
+  for (path += kLanes; mask_of((at[0] < ends[0]) | (at[1] < ends[1])) != 0; path += kLanes) {
 #pragma unroll
-    for (size_t half = 0; half < 4; ++half) {
+    for (size_t half = 0; half < 2; ++half) {
       const Vector move = cpu.gather(moves, row[half] + state[half]);
       store(at[half] < ends[half] ? move : Vector(0), path + (half * kWidth));
       state[half] = move % kSlots;
@@ -126,14 +124,14 @@ inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout
       std::memcpy(used_seeds.data(), seeds.data(), std::min(seeds.size(), layout.seed_bytes()))));
   ByLane value, ahead, bits, low;
 #pragma unroll
-  for (size_t half = 0; half < 4; ++half) {
+  for (size_t half = 0; half < 2; ++half) {
     const Vector seed = cpu.take_bits(kSeedBits, seed_bits);
     value[half] = kSlots + (seed % kSlots);
     ahead[half] = seed / kSlots % kSlots;
   }
   for (uint32_t* step = end - kLanes; step > path; step -= kLanes) {
 #pragma unroll
-    for (size_t half = 0; half < 4; ++half) {
+    for (size_t half = 0; half < 2; ++half) {
       const Vector move = load(step + (half * kWidth));
       const Vector state = load(step - kLanes + (half * kWidth)) % kSlots;
       const Vector width = move >> 18 & 1023;
@@ -146,14 +144,12 @@ inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout
     }
     store(low[0] | low[1] << bits[0], step);
     store(bits[0] + bits[1], step + kWidth);
-    store(low[2] | low[3] << bits[2], step + (2 * kWidth));
-    store(bits[2] + bits[3], step + (3 * kWidth));
   }
   BitWriter out(packed);
 #pragma unroll
-  for (uint32_t half = 0; half < 4; ++half)
+  for (uint32_t half = 0; half < 2; ++half)
     put_bits((ahead[half] * kSlots) + value[half] - kSlots, layout.seed_bits(half), out);
-  for (path += kLanes; path < end; path += 2 * kWidth) put_bits(load(path), load(path + kWidth), out);
+  for (path += kLanes; path < end; path += kLanes) put_bits(load(path), load(path + kWidth), out);
   return out.end();
 }
 
@@ -182,7 +178,7 @@ inline size_t take_lanes(Vectors cpu, const Automata& automata, const Layout& la
   BitReader in(packed.data());
   ByLane left, place, ahead, bits;
 #pragma unroll
-  for (size_t half = 0; half < 4; ++half) {
+  for (size_t half = 0; half < 2; ++half) {
     const Vector first = cpu.take_bits(layout.seed_bits(half), in);
     left[half] = layout.sizes(half, all);
     place[half] = layout.spread(half, [&](size_t stream) {
@@ -192,11 +188,10 @@ inline size_t take_lanes(Vectors cpu, const Automata& automata, const Layout& la
   }
   const uint32_t* const table = automata.steps.data();
   size_t steps = 0;
-  for (const size_t most_steps = layout.most_steps();
-       mask_of((left[0] | left[1] | left[2] | left[3]) != 0) != 0; ++steps) {
+  for (const size_t most_steps = layout.most_steps(); mask_of((left[0] | left[1]) != 0) != 0; ++steps) {
     require(steps < most_steps && in.next_byte() <= packed.end());
 #pragma unroll
-    for (size_t half = 0; half < 4; ++half) {
+    for (size_t half = 0; half < 2; ++half) {
       const Vector idle = kEscape << Automata::kLetterShift | place[half] << 4;
       const Vector step = left[half] != 0 ? cpu.gather(table, place[half]) : idle;
       store(step >> Automata::kLetterShift, by_step + (steps * kLanes) + (half * kWidth));
@@ -204,16 +199,13 @@ inline size_t take_lanes(Vectors cpu, const Automata& automata, const Layout& la
       bits[half] = step % 16;
       place[half] = (step >> 4) % (kSlots * kSlots) | low_bits(ahead[half], bits[half]);
     }
-#pragma unroll
-    for (size_t i = 0; i < 4; i += 2) {
-      const Vector more = cpu.take_bits(bits[i] + bits[i + 1], in);
-      ahead[i] = ((more * kSlots | ahead[i]) >> bits[i]) % kSlots;
-      ahead[i + 1] = (((more >> bits[i]) * kSlots | ahead[i + 1]) >> bits[i + 1]) % kSlots;
-    }
+    const Vector more = cpu.take_bits(bits[0] + bits[1], in);
+    ahead[0] = ((more * kSlots | ahead[0]) >> bits[0]) % kSlots;
+    ahead[1] = (((more >> bits[0]) * kSlots | ahead[1]) >> bits[1]) % kSlots;
   }
   BitWriter seed_bits(seeds);
 #pragma unroll
-  for (size_t half = 0; half < 4; ++half)
+  for (size_t half = 0; half < 2; ++half)
     put_bits((ahead[half] * kSlots) + (place[half] % kSlots), kSeedBits, seed_bits);
 
   std::fill_n(by_step + (steps * kLanes), 7 * kLanes, kEscape);

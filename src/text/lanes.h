@@ -12,7 +12,7 @@
 namespace prefixsort::text {
 
 enum Stream : uint8_t { kFieldStream, kSpellingStream, kCopyStream, kNumberStream, kStreams };
-constexpr size_t kLanes = 64;
+constexpr size_t kLanes = 32;
 constexpr size_t kMostSeedBytes = kLanes * 2 * Automata::kSlotBits / 8;
 
 // Each stream is followed by 64 letters that may be read or written.
