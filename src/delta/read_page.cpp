@@ -98,7 +98,8 @@ std::string read_merged(const Segment& segment, const pb::ReadBlocks& request, s
     fail(Fault::kCorrupt, "its copy ends too early");
   const uint64_t begin = keys.ordinal();
   // To pack and unpack a look-up's few lines takes longer than to find them.
-  PageWriter page(0, {}, {}, request.has_key() ? Codec::kNone : Codec::kLight);
+  PageWriter page(0, {}, {},
+                  request.has_key() && keys.entry().key.size() < max_bytes ? Codec::kNone : Codec::kLight);
   page.start_layer(begin);
   bool more = true;
   for (bool wanted = true; more && wanted && !page.is_full_before(keys.entry(), max_bytes);

@@ -18,17 +18,7 @@ HostNode LookupService::host() {
 bool LookupService::route(const std::shared_ptr<Incoming>& call,
                           const std::shared_ptr<const pb::Request>& request) {
   if (request->has_read_blocks()) {
-    if (request->read_blocks().has_key()) ShortQueues::note_lookup();
-    if (std::optional<std::string> page = segments_.read_cached(request->read_blocks())) {
-      call->answer(*std::move(page));
-      return true;
-    }
-    (request->read_blocks().has_key() ? lookups_ : reads_).post([=, this] {
-      pb::ReadBlocks read = request->read_blocks();
-      if (call->from.node == kNoNode)
-        read.set_max_bytes(std::min(read.max_bytes(), node_.reply_room.page_bytes()));
-      answer_or_refuse(*call, [&] { return segments_.read(read); }, node_.name + ": ");
-    });
+    read(call, request);
   } else if (request->has_list_segments()) {
     std::vector<pb::FileName> names = node_.store.names();
     std::erase_if(names, [](const pb::FileName& name) { return name.kind() != pb::KIND_SEGMENT; });
@@ -42,6 +32,24 @@ bool LookupService::route(const std::shared_ptr<Incoming>& call,
     return false;
   }
   return true;
+}
+
+// Each step is slower than the one before. Only the last may take much memory, and it has few threads.
+void LookupService::read(const std::shared_ptr<Incoming>& call,
+                         const std::shared_ptr<const pb::Request>& request) {
+  const auto read_any = [=, this] {
+    pb::ReadBlocks read = request->read_blocks();
+    if (call->from.node == kNoNode)
+      read.set_max_bytes(std::min(read.max_bytes(), node_.reply_room.page_bytes()));
+    answer_or_refuse(*call, [&] { return segments_.read(read); }, node_.name + ": ");
+  };
+  if (!request->read_blocks().has_key()) return reads_.post(read_any);
+  ShortQueues::note_lookup();
+  if (auto page = segments_.read_cached(request->read_blocks())) return call->answer(*std::move(page));
+  lookups_.post([=, this] {
+    auto page = segments_.read_small(request->read_blocks());
+    page ? call->answer(*std::move(page)) : reads_.post(read_any, Workers::Urgency::kUrgent);
+  });
 }
 
 void LookupService::pass_group_on(const std::shared_ptr<Incoming>& call, pb::Request request) {

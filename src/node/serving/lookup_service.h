@@ -25,6 +25,7 @@ class LookupService {
     std::vector<std::shared_ptr<Incoming>> waiting;
     int64_t asked_ms = steady_ms();
   };
+  void read(const std::shared_ptr<Incoming>& call, const std::shared_ptr<const pb::Request>& request);
   void pass_group_on(const std::shared_ptr<Incoming>& call, pb::Request request);
 
   NodeContext& node_;

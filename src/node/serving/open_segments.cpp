@@ -1,5 +1,7 @@
 #include "node/serving/open_segments.h"
 
+#include <fcntl.h>
+
 #include "base/cached_reads.h"
 #include "delta/bundle.h"
 #include "delta/read_page.h"
@@ -13,12 +15,7 @@ constexpr size_t kMostFiles = 4096;
 constexpr uint64_t kQuickBytes = 16 << 10;
 
 bool is_lookup(const pb::ReadBlocks& request) {
-  return request.has_key() && request.max_bytes() <= kQuickBytes;
-}
-
-bool is_quick_to_read(const Segment& segment) {
-  return segment.top().is_indexed() && segment.top().index().head().longest_key_bytes <= 4 * kQuickBytes &&
-         (segment.parent() == nullptr || is_quick_to_read(*segment.parent()));
+  return request.name().kind() == pb::KIND_SEGMENT && request.has_key() && request.max_bytes() <= kQuickBytes;
 }
 
 }  // namespace
@@ -37,7 +34,6 @@ std::shared_ptr<const Segment> OpenSegments::find(const pb::ReadBlocks& request)
   return found->second.segment;
 }
 
-// After a failure too, `read` looks into it.
 std::optional<std::string> OpenSegments::read_cached(const pb::ReadBlocks& request) try {
   const std::shared_ptr<const Segment> segment = find(request);
   if (!segment) return std::nullopt;
@@ -47,109 +43,148 @@ std::optional<std::string> OpenSegments::read_cached(const pb::ReadBlocks& reque
   return std::nullopt;
 }
 
+std::optional<std::string> OpenSegments::read_small(const pb::ReadBlocks& request) {
+  if (!is_lookup(request)) return std::nullopt;
+  LayerStack stack;
+  try {
+    node_.store.expect(request.name(), request.digest());
+    stack = node_.store.stack_of(to_key(request.name()));
+    if (const auto segment = open(stack)) return answer(*segment, request);
+  } catch (const std::exception&) {
+    // The store may have sound files by now.
+    const std::lock_guard lock(mutex_);
+    for (const LayerFigures& layer : stack) close(layer.key);
+  }
+  return std::nullopt;
+}
+
 std::string OpenSegments::read(const pb::ReadBlocks& request) {
   const pb::FileName& name = request.name();
   if (name.kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
-  if (const std::shared_ptr<const Segment> segment = find(request)) {
-    try {
-      return answer(*segment, request);
-    } catch (const Error&) {
-      const std::lock_guard lock(mutex_);
-      close_if([&](const Open& open) { return open.segment == segment; });  // the store may have a sound one
-    }
-  }
   if (request.has_digest()) node_.store.expect(name, request.digest());
   return node_.store.check_on_failure(name, [&] {
     node_.store.prove(name);
-    const uint64_t version = node_.store.version();
-    const std::shared_ptr<const Segment> segment(new Segment(node_.store.open_segment(name)));
-    if (is_lookup(request) && is_quick_to_read(*segment)) keep({name, segment, version});
-    return answer(*segment, request);
+    return answer(node_.store.open_segment(name), request);
   });
 }
 
-// It loads all that a file loads lazily, under a lock that no look-up may wait for.
-void OpenSegments::keep(Open open) {
+OpenSegments::Layer* OpenSegments::find(const LayerFigures& stored, const Segment* parent) {
+  const auto found = open_.find(stored.key);
+  const bool fits = found != open_.end() && found->second.stored_bytes == stored.stored_bytes &&
+                    found->second.segment->parent() == parent;
+  return fits ? &found->second : nullptr;
+}
+
+// Null if it is not quick to read. It loads all that a file loads lazily, under a lock that no look-up may
+// wait for.
+std::shared_ptr<const Segment> OpenSegments::open(const LayerStack& stack) {
   constexpr uint64_t kBytesPerFile = (2 << 10) + kHeldTailBytes;
-  for (const Segment* layer = open.segment.get(); layer != nullptr; layer = layer->parent(), ++open.files) {
-    const KeyFile& file = layer->top();
-    open.bytes += kBytesPerFile + (2 * layer->metadata().ByteSizeLong()) + file.index().top().memory_bytes();
-    if (!file.key_model()->empty()) open.models.insert(file.key_model().get());
+  std::shared_ptr<const Segment> below;
+  pb::FileName below_name;
+  for (const LayerFigures& stored : stack) {
+    if (stored.is_old) return nullptr;
+    const pb::FileName parent_name = std::exchange(below_name, to_name(stored.key));
+    if (const std::lock_guard lock(mutex_); Layer* layer = find(stored, below.get())) {
+      layer->used_ms = steady_ms();
+      below = layer->segment;
+      continue;
+    }
+    File file = node_.store.open(as_kind(below_name, pb::KIND_LAYER));
+    ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_RANDOM);
+    below = std::make_shared<Segment>(below_name, std::move(file), parent_name, below);
+    const BlockIndex& index = below->top().index();
+    if (index.head().longest_key_bytes > 4 * kQuickBytes) return nullptr;
+    const KeyModel* model = below->top().key_model().get();
+    const uint64_t bytes =
+        kBytesPerFile + (2 * below->metadata().ByteSizeLong()) + index.top().memory_bytes();
+    std::unique_lock lock(mutex_);
+    close(stored.key);
+    open_[stored.key] = {below, stored.stored_bytes, bytes};
+    layers_bytes_ += bytes;
+    ++model_uses_[model];
+    lock.unlock();
+    make_room();
   }
-  std::unique_lock lock(mutex_);
-  open_.try_emplace(to_key(open.name), std::move(open));
-  for (int64_t unused_ms = kUnusedMs; !fits() && unused_ms > 0;) {
-    unused_ms /= 2;
-    close_if([&, now_ms = steady_ms()](const Open& one) { return now_ms - one.used_ms >= unused_ms; });
-  }
-  settle(std::move(lock));
+  return below;
 }
 
-void OpenSegments::close_if(const std::function<bool(const Open&)>& goes) {
-  std::erase_if(open_, [&](const auto& entry) {
-    if (!goes(entry.second)) return false;
-    closing_.push_back(entry.second.segment);
-    return true;
-  });
+void OpenSegments::close(const FileKey& key) {
+  auto entry = open_.extract(key);
+  if (!entry) return;
+  layers_bytes_ -= entry.mapped().memory_bytes;
+  if (const KeyModel* model = entry.mapped().segment->top().key_model().get(); --model_uses_[model] == 0)
+    model_uses_.erase(model);
+  closing_.push_back(std::move(entry.mapped().segment));
 }
 
 // The process keeps the last two models that it used in any case.
 uint64_t OpenSegments::held_bytes() const {
-  uint64_t bytes = 0;
-  std::set<const KeyModel*> models;
-  for (const auto& [key, open] : open_) {
-    bytes += open.bytes;
-    for (const KeyModel* model : open.models)
-      if (models.insert(model).second && models.size() > 2) bytes += model->memory_bytes();
-  }
+  uint64_t bytes = layers_bytes_;
+  for (size_t models = 0; const auto& [model, uses] : model_uses_)
+    if (!model->empty() && ++models > 2) bytes += model->memory_bytes();
   return bytes;
 }
 
-bool OpenSegments::fits() const {
-  static const size_t most_files = std::min(kMostFiles, spare_descriptors() / 8);
-  size_t files = 0;
-  for (const auto& [key, open] : open_) files += open.files;
-  return files <= most_files && held_bytes() <= node_.limits.open_segment_bytes;
+// Each round closes the oldest quarter of the layers that nothing rests on.
+void OpenSegments::make_room() {
+  static const size_t most_files = std::min(kMostFiles, spare_descriptors() / 4);
+  for (;;) {
+    settle();
+    const std::lock_guard lock(mutex_);
+    if (open_.size() <= most_files && held_bytes() <= node_.limits.open_segment_bytes) return;
+    std::vector<std::pair<int64_t, FileKey>> tops;
+    for (const auto& [key, layer] : open_)
+      if (layer.segment.use_count() == 1) tops.emplace_back(layer.used_ms, key);
+    if (tops.empty()) return;
+    std::ranges::sort(tops);
+    for (size_t at = 0; 4 * at < tops.size(); ++at) close(tops[at].second);
+  }
 }
 
-void OpenSegments::settle(std::unique_lock<std::mutex> lock) {
-  const auto bytes = static_cast<int64_t>(held_bytes());
-  node_.buffers.free_bytes -= bytes - std::exchange(lent_bytes_, bytes);
-  const auto unused = std::ranges::partition(closing_, [](const auto& one) { return one.use_count() > 1; });
-  const std::vector closed(unused.begin(), unused.end());
-  closing_.erase(unused.begin(), unused.end());
-  lock.unlock();
+void OpenSegments::settle() {
+  for (bool goes_on = true; goes_on;) {
+    std::vector<std::shared_ptr<const Segment>> closed;
+    const std::lock_guard lock(mutex_);
+    const auto bytes = static_cast<int64_t>(held_bytes());
+    node_.buffers.free_bytes -= bytes - std::exchange(lent_bytes_, bytes);
+    const auto unused = std::ranges::partition(closing_, [](const auto& one) { return one.use_count() > 1; });
+    closed.assign(unused.begin(), unused.end());
+    closing_.erase(unused.begin(), unused.end());
+    goes_on = !closed.empty();
+  }
 }
 
 // A layer that has been merged with others is quicker to read, and one that has been deleted holds disk
 // space.
-bool OpenSegments::is_as_stored(const Open& open) const {
-  const auto is_unchanged = [&](const pb::FileName& name) {
-    try {
-      return node_.store.receipt(name).version() <= open.version;
-    } catch (const Error&) {
-      return false;
-    }
-  };
-  for (const Segment* layer = open.segment.get(); layer->parent() != nullptr; layer = layer->parent()) {
-    const pb::FileName& parent = layer->metadata().parent();
-    if (!is_unchanged(as_kind(parent, pb::KIND_LAYER)) && !is_unchanged(parent)) return false;
+bool OpenSegments::is_as_stored(const FileKey& key) try {
+  const LayerStack stack = node_.store.stack_of(key);
+  const std::lock_guard lock(mutex_);
+  const Segment* below = nullptr;
+  for (const LayerFigures& stored : stack) {
+    const Layer* layer = find(stored, below);
+    if (layer == nullptr) return false;
+    below = layer->segment.get();
   }
-  return is_unchanged(open.name);
+  return true;
+} catch (const Error&) {
+  return false;
 }
 
 void OpenSegments::sweep() {
   const uint64_t version = node_.store.version();
+  const bool has_changed = std::exchange(swept_version_, version) != version;
+  std::vector<std::pair<FileKey, bool>> layers;
   std::unique_lock lock(mutex_);
-  std::map<FileKey, Open> changed;
-  if (std::exchange(swept_version_, version) != version) changed = open_;
+  layers.reserve(open_.size());
+  for (const auto& [key, layer] : open_)
+    layers.emplace_back(key, layer.segment.use_count() == 1 && steady_ms() - layer.used_ms > kUnusedMs);
   lock.unlock();
-  std::erase_if(changed, [&](const auto& entry) { return is_as_stored(entry.second); });
-  lock.lock();
-  close_if([&](const Open& open) {
-    return steady_ms() - open.used_ms > kUnusedMs || changed.contains(to_key(open.name));
-  });
-  settle(std::move(lock));
+  for (const auto& [key, is_unused] : layers) {
+    if (!is_unused && (!has_changed || is_as_stored(key))) continue;
+    const std::lock_guard closing(mutex_);
+    close(key);
+  }
+  make_room();
 }
 
 }  // namespace prefixsort
