@@ -21,7 +21,7 @@ LOOK_UPS = 3000
 
 def await_quiet(product: Product) -> None:
     """Until no node has stored a file for longer than a compactor rests."""
-    listing, files = f"ls -iR {product.work}/n*/data {product.work}/n*/scratch; :", None
+    listing, files = f"cd {product.work}; ls -isR n*/data n*/scratch n*/hashes; :", None
     while files != (files := run(["sh", "-c", listing])):
         time.sleep(1.2)
 
