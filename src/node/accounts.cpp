@@ -79,12 +79,15 @@ pb::Counts Accounts::read_counts(uint64_t job, const Account& account,
   return counts;
 }
 
-void Accounts::save(uint64_t job) {
+void Accounts::save(uint64_t job, std::optional<Counter> only_if_sent) {
   const std::lock_guard saving(saving_);
   std::unique_lock lock(mutex_);
   const auto found = accounts_.find(job);
   const Traffic traffic = network_.meter().of_job(job);
-  if (found == accounts_.end() || std::exchange(found->second.saved, traffic) == traffic) return;
+  if (found == accounts_.end()) return;
+  Traffic& saved = found->second.saved;
+  if (only_if_sent && saved.sent[index_of(*only_if_sent)] == traffic.sent[index_of(*only_if_sent)]) return;
+  if (std::exchange(saved, traffic) == traffic) return;
   // The network's thread takes this lock for each request. A thread of low priority often loses its core in
   // the system calls that read the gauges, so it must not hold the lock there.
   const Account account = found->second;

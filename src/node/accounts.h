@@ -25,7 +25,7 @@ class Accounts {
   Ids ranges_begun_earlier(uint64_t job) const;
   pb::Counts counts(const pb::GetCounts& request);
   // Puts the counts that have changed on disk. A failure is only logged, since they are still in memory.
-  void save(uint64_t job);
+  void save(uint64_t job, std::optional<Counter> only_if_sent = std::nullopt);
   void save_all();
   // Sent by this node, or to it by those nodes.
   uint64_t sort_bytes(uint64_t job, const Ids& senders);

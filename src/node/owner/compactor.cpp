@@ -63,7 +63,7 @@ void merge_with_small_layers(Store& store, std::string& delta) {
     stack.push_back(figures_of(top, metadata));
     const auto due = std::span(stack).last(deltas_to_merge(stack));
     if (due.empty() || sum_of(due, &LayerFigures::text_bytes) > kMostTextBytes ||
-        sum_of(due, &LayerFigures::stored_bytes) > DeltaGroups::kMostDeltaBytes)
+        sum_of(due, &LayerFigures::stored_bytes) > SmallDelta::kMostBytes)
       return;
     std::string merged;
     const pb::FileName parent = as_kind(metadata.parent(), pb::KIND_LAYER);

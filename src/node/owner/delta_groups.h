@@ -5,26 +5,22 @@
 
 namespace prefixsort {
 
-// Where a node's updates meet, to send and to store their small deltas together. See small_deltas.h.
-struct DeltaGroups {
-  static constexpr uint64_t kMostDeltaBytes = 64 << 10;
-  // An update that is later than this waits for an origin, or is a large one.
-  static constexpr std::chrono::milliseconds kMostWait{50};
+struct SmallDelta {
+  static constexpr uint64_t kMostBytes = 64 << 10;
 
-  struct Sent {
-    uint64_t attempt;
-    std::string& delta;
-    const Task& task;
-    std::optional<pb::StoreDeltas::Delta> parcel;
-    std::optional<pb::Receipt> receipt;
-  };
-  // By job, target, and whether the bytes are sent again.
-  using Sending = GroupCommit<std::tuple<uint64_t, NodeId, bool>, Sent>;
-  Sending sending{2 * kMostDeltaBytes, kMostWait};
+  const Task& task;  // of its attempt
+  std::string bytes;
+  std::optional<NodeId> target;
+  bool is_repeated = false;
+  std::shared_ptr<const KeyModel> model;  // the job's
+  std::optional<pb::StoreDeltas::Delta> parcel;
+  std::optional<pb::Receipt> receipt;  // of the target, without the metadata
+};
 
-  // By job. An item is an attempt and its delta.
-  using Storing = GroupCommit<uint64_t, std::pair<uint64_t, std::string>>;
-  Storing storing{4 * kMostDeltaBytes, kMostWait};
+// Where the updates of a job meet, to send and store their small deltas together: see small_deltas.h. One
+// that is later than the wait is a large one, or waits for an origin.
+struct DeltaGroups : GroupCommit<uint64_t, SmallDelta> {
+  DeltaGroups() : GroupCommit(4 * SmallDelta::kMostBytes, std::chrono::milliseconds(50)) {}
 };
 
 }  // namespace prefixsort

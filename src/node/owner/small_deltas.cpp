@@ -12,10 +12,8 @@
 namespace prefixsort {
 namespace {
 
-using Sent = DeltaGroups::Sent;
-
 // Leaves out those whose parents are not here.
-void store_bundled(NodeContext& node, uint64_t job, std::map<uint64_t, std::string> deltas) {
+void store_bundled(NodeContext& node, uint64_t job, std::map<uint64_t, std::string> deltas, bool are_own) {
   constexpr uint64_t kFullBundleBytes = 256 << 10;  // its last member keeps all of it on the disk
   while (!deltas.empty()) {
     std::map<uint64_t, std::string> members;
@@ -28,6 +26,7 @@ void store_bundled(NodeContext& node, uint64_t job, std::map<uint64_t, std::stri
     }
     const Draft bundle(node.store.draft_path());
     write_bundle(members, File::create(bundle.path()));
+    if (are_own) node.accounts.save(job);  // so the counts of finished work outlive any crash
     node.store.publish_all(bundle.path(), names, {.reads_back = true});
   }
 }
@@ -55,73 +54,105 @@ std::string unpack_parcel(const pb::StoreDeltas::Delta& parcel, const KeyModel& 
   return delta;
 }
 
-void send_group(NodeContext& node, std::span<Sent* const> group, NodeId target, Charge charge,
-                uint64_t model_id) {
-  Holding::before_wait(Rank::kSyncing);
-  Calls calls(node.network, [&] {
-    for (const Sent* one : group) {
+// The calls that take a group's deltas to their second holders. A failure is only logged, since the leader
+// will see that a delta has one copy.
+class Shipments {
+ public:
+  Shipments(NodeContext& node, uint64_t job, std::span<SmallDelta* const> group)
+      : job_(job), calls_(node.network, [] {}) {
+    Holding::before_wait(Rank::kSyncing);
+    for (SmallDelta* one : group) {
+      if (one->target) open_[(size_t{*one->target} * 2) + (one->is_repeated ? 1 : 0)].push_back(one);
+    }
+    for (const auto& [tag, deltas] : open_) start(tag, true);
+  }
+
+  void await() {
+    constexpr int64_t kCheckGapMs = 50;
+    while (!open_.empty()) {
+      const std::optional<Calls::Finished> finished = calls_.next_within(kCheckGapMs);
+      std::erase_if(open_, [&](const auto& call) {
+        try {
+          if (finished && finished->tag == call.first) return take(*finished);
+          check_wanted(call.second, target_of(call.first));
+          return false;
+        } catch (const Error& error) {
+          log("delta_not_sent", "{}", error.what());
+          return true;
+        }
+      });
+    }
+  }
+
+ private:
+  static NodeId target_of(size_t tag) { return static_cast<NodeId>(tag / 2); }
+
+  static void check_wanted(const std::vector<SmallDelta*>& deltas, NodeId target) {
+    for (const SmallDelta* one : deltas) {
       try {
         return one->task.check(target);
       } catch (const Error&) {
-        if (one == group.back()) throw;  // nobody waits for the call any more
+        if (one == deltas.back()) throw;
       }
     }
-  });
-  const auto call = [&](bool as_parcels) {
+  }
+
+  void start(size_t tag, bool as_parcels) {
     pb::Request request;
     pb::StoreDeltas& store = *request.mutable_store_deltas();
-    for (const Sent* one : group) {
+    for (const SmallDelta* one : open_.at(tag)) {
       pb::StoreDeltas::Delta& delta = *store.add_deltas();
       if (as_parcels && one->parcel) {
         delta = *one->parcel;
-        store.set_model_id(model_id);
+        store.set_model_id(one->model->id());
       } else {
-        delta.set_data(one->delta);
+        delta.set_data(one->bytes);
       }
-      delta.set_attempt(one->attempt);
+      delta.set_attempt(one->task.id());
     }
-    calls.start(0, target, request, {charge});
-    return parse<pb::StoredDeltas>(calls.next_success().reply.body);
-  };
-  pb::StoredDeltas reply = call(true);
-  if (reply.lacks_model()) {
-    charge.repeated = true;
-    reply = call(false);
+    const bool is_repeated = open_.at(tag).front()->is_repeated || !as_parcels;
+    calls_.start(tag, target_of(tag), request, {{job_, Counter::kReplication, false, is_repeated}});
   }
-  for (const pb::Receipt& receipt : reply.receipts()) {
-    const auto one = std::ranges::find(group, receipt.info().name().id(), &Sent::attempt);
-    if (one != group.end()) (*one)->receipt = receipt;
+
+  // Returns false if the call has to be made again.
+  bool take(const Calls::Finished& finished) {
+    if (finished.reply.error) throw Error(*finished.reply.error);
+    const auto reply = parse<pb::StoredDeltas>(finished.reply.body);
+    if (reply.lacks_model()) {
+      start(finished.tag, false);
+      return false;
+    }
+    const std::vector<SmallDelta*>& deltas = open_.at(finished.tag);
+    for (const pb::Receipt& receipt : reply.receipts()) {
+      for (SmallDelta* one : deltas) {
+        if (one->task.id() == receipt.info().name().id()) one->receipt = receipt;
+      }
+    }
+    if (reply.receipts_size() < std::ssize(deltas)) fail_without_parent();
+    return true;
   }
-}
+
+  uint64_t job_;
+  Calls calls_;
+  std::map<size_t, std::vector<SmallDelta*>> open_;  // by target, and whether the bytes are sent again
+};
 
 }  // namespace
 
-SmallDelta::SmallDelta(NodeContext& node, const pb::RunRange& command, Charge charge)
-    : node_(node),
-      command_(command),
-      charge_(charge),
-      sending_(node.delta_groups.sending, {charge.job, command.recovery_target(), charge.repeated}),
-      storing_(node.delta_groups.storing, charge.job) {}
-
-pb::Receipt SmallDelta::send(std::string& delta, const std::shared_ptr<const KeyModel>& model,
-                             const Task& task) {
-  Sent sent{command_.attempt(), delta, task, pack_parcel(delta, model)};
-  sending_.join(sent, delta.size(), [&](std::span<Sent* const> group) {
-    send_group(node_, group, command_.recovery_target(), charge_, model->id());
-  });
-  if (!sent.receipt) fail_without_parent();
-  sent.receipt->mutable_info()->MergeFrom(read_metadata(KeyFile(medium_in(delta))));
-  return *sent.receipt;
-}
-
-void SmallDelta::store(std::string delta) {
-  sending_.give_up();
-  std::pair item(command_.attempt(), std::move(delta));
-  storing_.join(item, item.second.size(), [&](auto group) {
+void store_small_delta(NodeContext& node, uint64_t job, DeltaGroups::Ticket& ticket, SmallDelta& delta) {
+  if (delta.target) delta.parcel = pack_parcel(delta.bytes, delta.model);
+  ticket.join(delta, delta.bytes.size(), [&](std::span<SmallDelta* const> group) {
+    Shipments shipments(node, job, group);  // so that all disks sync at the same time
     std::map<uint64_t, std::string> deltas;
-    for (auto* one : group) deltas.insert(std::move(*one));
-    node_.accounts.save(charge_.job);  // so the counts of finished work outlive any crash
-    store_bundled(node_, charge_.job, std::move(deltas));
+    for (const SmallDelta* one : group) deltas[one->task.id()] = one->bytes;
+    try {
+      store_bundled(node, job, std::move(deltas), true);
+    } catch (const Error&) {
+      shipments.await();
+      throw;
+    }
+    shipments.await();
+    node.accounts.save(job, Counter::kReplication);  // if a thin link had not yet taken all
   });
 }
 
@@ -133,7 +164,7 @@ pb::StoredDeltas receive_deltas(NodeContext& node, uint64_t job, const pb::Store
   std::map<uint64_t, std::string> deltas;
   for (const pb::StoreDeltas::Delta& delta : request.deltas())
     deltas[delta.attempt()] = delta.has_model_offset() ? unpack_parcel(delta, *model) : delta.data();
-  store_bundled(node, job, std::move(deltas));
+  store_bundled(node, job, std::move(deltas), false);
   for (const pb::StoreDeltas::Delta& delta : request.deltas()) {
     for (const pb::FileName& name : node.store.names(job, pb::KIND_SEGMENT, delta.attempt())) {
       *reply.add_receipts() = without_metadata(node.receipt(name));

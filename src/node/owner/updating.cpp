@@ -98,7 +98,7 @@ class DeltaDraft : public Medium {
     invariant(false, "a draft is only written");
   }
   void append(std::string_view bytes) override {
-    if (!file_ && small_.size() + bytes.size() > DeltaGroups::kMostDeltaBytes) {
+    if (!file_ && small_.size() + bytes.size() > SmallDelta::kMostBytes) {
       file_ = medium_of(File::create(path()));
       file_->append(std::exchange(small_, {}));
     }
@@ -128,31 +128,32 @@ pb::Receipt send_delta(NodeContext& node, const Draft& delta, const pb::FileName
 void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                  pb::RangeOutcome& outcome,
                  const std::function<pb::SegmentMetadata(std::unique_ptr<Medium>)>& write) {
-  const Charge charge{job, Counter::kReplication, false, command.funds().earlier().recovery_begun()};
-  std::optional<SmallDelta> grouped(std::in_place, node, command, charge);
-  std::string small;
+  DeltaGroups::Ticket ticket(node.delta_groups, job);
+  SmallDelta delta{.task = task, .is_repeated = command.funds().earlier().recovery_begun()};
   const Draft large(node.store.draft_path());
   const pb::SegmentMetadata metadata = node.store.check_on_failure(
-      command.update().base(), [&] { return write(std::make_unique<DeltaDraft>(small, large)); });
-  if (small.empty()) grouped.reset();
+      command.update().base(), [&] { return write(std::make_unique<DeltaDraft>(delta.bytes, large)); });
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
-  try {
-    if (command.has_recovery_target() && !metadata.change().none()) {
-      outcome.mutable_spending()->set_recovery_begun(true);
-      const auto model = node.plan(job, command.plan_epoch())->plan.packing.model;
-      pb::Receipt receipt =
-          grouped ? grouped->send(small, model, task)
-                  : send_delta(node, large, name, command.recovery_target(), model, charge, task);
-      *outcome.add_receipts() = std::move(receipt);
-    }
-  } catch (const Error& error) {
-    // The leader will see that the delta has one copy.
-    log("delta_not_sent", "{}", error.what());
+  if (command.has_recovery_target() && !metadata.change().none()) {
+    outcome.mutable_spending()->set_recovery_begun(true);
+    delta.target = command.recovery_target();
+    delta.model = node.plan(job, command.plan_epoch())->plan.packing.model;
   }
-  task.check();
-  if (grouped) {
-    grouped->store(std::move(small));
+  if (!delta.bytes.empty()) {
+    task.check();
+    store_small_delta(node, job, ticket, delta);
+    if (delta.receipt)
+      *(*outcome.add_receipts() = *delta.receipt).mutable_info()->mutable_segment() = metadata;
   } else {
+    ticket.give_up();
+    try {
+      const Charge charge{job, Counter::kReplication, false, delta.is_repeated};
+      if (delta.target)
+        *outcome.add_receipts() = send_delta(node, large, name, *delta.target, delta.model, charge, task);
+    } catch (const Error& error) {
+      log("delta_not_sent", "{}", error.what());  // the leader will see that it has one copy
+    }
+    task.check();
     node.accounts.save(job);  // so the counts of finished work outlive any crash
     node.store.publish(large.path(), name, {.reads_back = true});
   }
