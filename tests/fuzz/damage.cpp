@@ -5,7 +5,9 @@
 #include "delta/delta_writer.h"
 #include "delta/merge_deltas.h"
 #include "delta/segment_seeker.h"
+#include "exchange/owner/owner_slice.h"
 #include "exchange/owner/range_summary.h"
+#include "format/key_model_codes.h"
 #include "format/reverse_cursor.h"
 #include "targets.h"
 
@@ -179,6 +181,33 @@ Target damaged_edits(const Keys& sample) {
   };
   const Segment sound = open_segment(1);
   return {{sound.top().record(Section::kOrder, 0), SpanReader(sound.top(), 0).take_record(0, 100)}, run};
+}
+
+// The input is a sized packet of blocks, whole or without their tails, and then a packet of tails.
+Target damaged_replies(const Keys& sample) {
+  const Model model = train(sample);
+  const std::string blocks = write_blocks(stretch_of(sample, 0, 20), BlockBuilder(model));
+  const std::string block = blocks.substr(0, size_of_block(blocks));
+  std::vector<std::string> seeds = {sized('\1' + sized(block))};
+  if (model->codes().tails)
+    seeds.push_back(sized('\1' + sized(block_without_tails(block))) + '\1' + sized(tails_of_block(block)));
+  const auto run = [=](std::string_view input) {
+    SpillBudget budget{.free_bytes = 1 << 30};
+    Scratch scratch(budget);
+    SpillBuffer first(scratch);
+    SpillBuffer second(scratch);
+    ByteReader fields(input);
+    if (!succeeds([&] { first.add_text(fields.sized()), second.add_text(fields.rest()); })) return;
+    first.seal();
+    second.seal();
+    succeeds([&] { OwnerSlice(scratch, true).take_whole({first, model.get()}); });
+    succeeds([&] { OwnerSlice(scratch, true).take_heads_and_tails({first, model.get()}, ""); });
+    for (const bool keeps_tails : {false, true}) {
+      OwnerSlice slice(scratch, keeps_tails);
+      succeeds([&] { slice.take_heads({first, model.get()}, ""), slice.take_tails({second, model.get()}); });
+    }
+  };
+  return {seeds, run};
 }
 
 }  // namespace prefixsort::fuzz

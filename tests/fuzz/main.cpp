@@ -33,11 +33,9 @@ extern "C" int LLVMFuzzerInitialize(int* /*count*/, char*** /*arguments*/) {
   std::ifstream lines(variable("FUZZ_KEYS"));
   for (std::string line; sample.size() < 4000 && std::getline(lines, line);) ++sample[line];
   invariant(!sample.empty(), "FUZZ_KEYS names a file of keys");
-  const std::map<std::string, Target (*)(const Keys&)> makers = {{"model", damaged_model},
-                                                                 {"block", damaged_block},
-                                                                 {"file", damaged_file},
-                                                                 {"edits", damaged_edits},
-                                                                 {"keys", round_trip}};
+  const std::map<std::string, Target (*)(const Keys&)> makers = {
+      {"model", damaged_model}, {"block", damaged_block},     {"file", damaged_file},
+      {"edits", damaged_edits}, {"replies", damaged_replies}, {"keys", round_trip}};
   target = makers.at(variable("FUZZ_TARGET"))(sample);
   for (size_t number = 0; const std::string& seed : target.seeds)
     std::ofstream(fmt::format("corpus/seed-{}", number++)) << seed;

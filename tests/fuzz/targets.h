@@ -24,6 +24,7 @@ Target damaged_model(const Keys& sample);
 Target damaged_block(const Keys& sample);
 Target damaged_file(const Keys& sample);
 Target damaged_edits(const Keys& sample);
+Target damaged_replies(const Keys& sample);
 // This writes the input's lines, and must read them back.
 Target round_trip(const Keys& sample);
 
