@@ -24,7 +24,8 @@ def generate(options: argparse.Namespace, folder: Path, size: int) -> Totals:
     folder.mkdir(parents=True)
     script = '"$0" gen "$1" --bytes "$2" --shards "$3" --shard "$4" | zstd -q -1 -o "$5" && zstd -dc "$5"'
     start: Command = ["sh", "-c", script, options.binary, options.kind, str(size), str(SHARDS)]
-    return add_up(summarize([[*start, str(shard), folder / f"{shard}.zst"] for shard in range(SHARDS)], NODES))
+    commands = [[*start, str(shard), folder / f"{shard}.zst"] for shard in range(SHARDS)]
+    return add_up(summarize(commands, NODES))
 
 
 def disk_bytes(product: Product) -> int:
@@ -56,11 +57,9 @@ def measure(options: argparse.Namespace, times: int, work: Path) -> None:
         if check_parts(product.part_readers(), totals, NODES) != reported:
             raise BenchError("wrong answer: the report has another D than the table")
         sizes = [path.stat().st_size for path in product.work.glob("n*/data/*/segment-*")]
-    print(
-        f"{times} times memory: {seconds * 1e9 / totals.bytes:.1f} s a GB, {cpu * 1e9 / totals.bytes:.1f} of CPU;",
-        f"disk peak {peak / totals.bytes:.2f} N; largest range {max(sizes) * len(sizes) / sum(sizes):.1f} x mean",
-        flush=True,
-    )
+    gigabytes, largest = totals.bytes / 1e9, max(sizes) * len(sizes) / sum(sizes)
+    print(f"{times} times memory: {seconds / gigabytes:.1f} s a GB, {cpu / gigabytes:.1f} of CPU;", end=" ")
+    print(f"disk peak {peak / totals.bytes:.2f} N; largest range {largest:.1f} x mean", flush=True)
 
 
 def main() -> None:

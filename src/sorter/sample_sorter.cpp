@@ -174,7 +174,8 @@ Dealing SampleSorter::dealing_for(uint64_t bytes) {
   const uint64_t least = to_fit <= most ? to_fit : static_cast<uint64_t>(std::sqrt(to_fit));
   // A small input gets smaller ones, for the sake of its preview.
   const uint64_t for_cache = std::max(bytes >> 20, std::min<uint64_t>(bytes >> 18, 256));
-  const uint64_t wanted = std::min(for_cache, bytes > 2 * pages_bytes_ ? thread_bytes >> 20 : most);
+  const uint64_t wanted =
+      std::min(for_cache, bytes > 2 * pages_bytes_ ? thread_bytes >> (packs_spills_ ? 21 : 20) : most);
   return {pool_,
           spilling(),
           pages_bytes_,

@@ -13,20 +13,22 @@ namespace {
 SampleSorter::Options sorter_options(NodeContext& node, const Task& task, uint64_t expected_bytes) {
   const uint64_t free_bytes = usable_memory_bytes();
   const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
-  // Unpacked lines are as large as the input, and the run and the segments need room too.
+  // Unpacked lines are as large as the input, and the run and the segments need room too. Packing them
+  // takes 1 to 2.5 s a GB, so it is kept for inputs so deep that the disk would have to be sized for them.
   const uint64_t room_bytes =
       std::min<uint64_t>(std::filesystem::space(node.store.scratch()).available,
                          bypass_cache && !disk_pace::is_slow() ? UINT64_MAX : free_bytes);
-  return {.memory_bytes = node.limits.sort_bytes,
-          .threads = node.limits.threads,
-          .expected_bytes = expected_bytes,
-          .scratch = node.store.scratch(),
-          .bypass_cache = bypass_cache,
-          .cheap_bytes = std::min(room_bytes / 3, 16 * node.limits.sort_bytes),
-          .progress = [&](uint64_t bytes) {
-            node.input_bytes += bytes;
-            task.check();
-          }};
+  return {
+      .memory_bytes = node.limits.sort_bytes,
+      .threads = node.limits.threads,
+      .expected_bytes = expected_bytes,
+      .scratch = node.store.scratch(),
+      .bypass_cache = bypass_cache,
+      .cheap_bytes = std::min(room_bytes / 3, std::max<uint64_t>(16 * node.limits.sort_bytes, 2ULL << 30)),
+      .progress = [&](uint64_t bytes) {
+        node.input_bytes += bytes;
+        task.check();
+      }};
 }
 
 SourceRuns preview_of(const SampleSorter& sorter, const NodeContext& node) {
