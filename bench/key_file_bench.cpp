@@ -13,7 +13,6 @@
 #include "delta/range_update.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/test_channel.h"
-#include "format/reverse_cursor.h"
 #include "sorter/runs.h"
 
 namespace prefixsort {
@@ -117,9 +116,8 @@ struct Bench {
                file.bytes(), per(file.bytes(), file.blocks()), per(100 * index_bytes, file.bytes()),
                per(100 * file.index().top().memory_bytes(), file.bytes()),
                1 / per(best_us([&] { file.check(); }), file.bytes()));
-    fmt::print("us a key: look-up {:.1f}, scan {:.3f}, reverse {:.3f}\n", look_up_us(open(0)),
-               per(best_us([&] { drain(KeyFileCursor(file)); }), file.keys()),
-               per(best_us([&] { drain(ReverseCursor(KeyFileCursor(file), 0, file.keys())); }), file.keys()));
+    fmt::print("us a key: look-up {:.1f}, scan {:.3f}\n", look_up_us(open(0)),
+               per(best_us([&] { drain(KeyFileCursor(file)); }), file.keys()));
   }
 
   void measure_nights() const {

@@ -5,7 +5,6 @@
 #include "delta/range_update.h"
 #include "delta/test_segment.h"
 #include "exchange/key_hasher.h"
-#include "format/reverse_cursor.h"
 
 namespace prefixsort {
 namespace {
@@ -161,12 +160,6 @@ void expect_every_way_to_read(const Segment& segment, const KeyCounts& keys, std
     ordinal += count;
     bytes += count * (key.size() + 1);
   }
-  ReverseCursor reverse(SegmentCursor(segment), 0, segment.keys());
-  for (auto at = keys.end(); at != keys.begin();) {
-    ASSERT_TRUE(reverse.next() && reverse.entry().key == (--at)->first);
-    ASSERT_EQ(reverse.entry().count, at->second);
-  }
-  ASSERT_FALSE(reverse.next());
 }
 
 TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {

@@ -50,8 +50,7 @@ class Segment {
   mutable EditIndex edit_index_;
 };
 
-// A cursor over a segment's keys within some bounds. The segment must outlive it. A ReverseCursor turns it
-// round.
+// A cursor over a segment's keys within some bounds. The segment must outlive it.
 class SegmentCursor {
  public:
   explicit SegmentCursor(const Segment& segment, const Bounds& bounds = {});

@@ -1,7 +1,6 @@
 #include "base/cached_reads.h"
 #include "format/key_file.h"
 #include "format/key_file_layout.h"
-#include "format/reverse_cursor.h"
 #include "strings/test_keys.h"
 
 namespace prefixsort {
@@ -84,13 +83,6 @@ void expect_seeks(const KeyFile& file, const KeyCounts& counts, size_t seeks) {
       ASSERT_EQ(cursor.ordinal(), before[at].keys);
     }
   }
-  const size_t first = random() % (1 + (entries.size() / 4));
-  ReverseCursor reverse(std::move(cursor), before[first].keys, file.keys());
-  for (size_t at = entries.size(); at-- > first;) {
-    ASSERT_TRUE(reverse.next() && reverse.entry().key == entries[at].key);
-    ASSERT_EQ(reverse.ordinal(), before[at].keys);
-  }
-  ASSERT_FALSE(reverse.next());
 }
 
 TEST(IndexedFile, HotBlocksGiveTheSameKeysWithoutARead) {
@@ -112,7 +104,7 @@ TEST(IndexedFile, HotBlocksGiveTheSameKeysWithoutARead) {
   }
 }
 
-TEST(IndexedFile, SeeksAndScansBothWaysAsOldVersionsDo) {
+TEST(IndexedFile, SeeksAndScansAsOldVersionsDo) {
   for (size_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     KeyCounts counts = count_keys(awkward_keys(seed, seed * seed));

@@ -8,7 +8,6 @@
 #include "exchange/owner/owner_slice.h"
 #include "exchange/owner/range_summary.h"
 #include "format/key_model_codes.h"
-#include "format/reverse_cursor.h"
 #include "targets.h"
 
 namespace prefixsort::fuzz {
@@ -139,7 +138,6 @@ Target damaged_file(const Keys& sample) {
         succeeds([&] { cursor.seek_ordinal(file.keys() - ++number) && cursor.next(); });
         succeeds([&] { cursor.seek_position(number * key.size()); });
       }
-      scan(ReverseCursor(std::move(cursor), 0, file.keys()));
     });
   }};
   for (const Model& each : {model, KeyModel::none()}) {
@@ -170,7 +168,6 @@ Target damaged_edits(const Keys& sample) {
     const Segment top = open_segment(2);
     succeeds([&] { SpanReader(std::string(input)).take_record(3, 1000); });
     succeeds([&] { scan(SegmentCursor(top)); });
-    succeeds([&] { scan(ReverseCursor(SegmentCursor(*top.parent()), 0, top.parent()->keys())); });
     succeeds([&] {
       if (!top.has_positions()) return;
       SegmentSeeker seeker(top);

@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "base/cpu.h"
-#include "format/reverse_cursor.h"
 #include "targets.h"
 
 namespace prefixsort::fuzz {
@@ -85,11 +84,6 @@ void expect_file(const KeyFile& file, const std::vector<Entry>& entries, std::mt
     const size_t at = random() % entries.size();
     expect_at(cursor.seek_ordinal(before[at].keys + (random() % entries[at].count)), at);
     expect_at(cursor.seek_position(round % 2 == 0 ? before[at].bytes : before[at + 1].bytes - 1), at);
-  }
-  ReverseCursor reverse(std::move(cursor), 0, file.keys());
-  for (size_t at = entries.size(); at-- > 0;) {
-    invariant(reverse.next() && reverse.ordinal() == before[at].keys, "a reverse scan counts its keys");
-    expect(reverse.entry(), entries[at], 0);
   }
 }
 
