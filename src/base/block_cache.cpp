@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <span>
 
+#include "base/usage.h"
+
 namespace prefixsort {
 namespace {
 
@@ -34,15 +36,34 @@ constexpr size_t kMostBytes = size_of_class(BlockCache::kClasses - 1);
 }  // namespace
 
 // NOLINTBEGIN(*-no-malloc)
+// Holes in the heap stay resident, and neither a larger block nor a sort's own pages can use them. Trimming
+// costs page faults, so it waits until memory is short and has grown again.
+void* BlockCache::allocate_anew(size_t bytes) {
+  constexpr size_t kLargeBytes = 32 << 10;  // more than `resident_bytes` allocates
+  constexpr size_t kLeastMarginBytes = 20 << 20;
+  const size_t limit = bytes < kLargeBytes ? 0 : limit_bytes_.load(std::memory_order_relaxed);
+  if (limit != 0 && (unchecked_bytes_ += bytes) > limit / 64) {
+    unchecked_bytes_ = 0;
+    const size_t resident = resident_bytes();
+    least_resident_bytes_ = std::min<size_t>(least_resident_bytes_, resident);
+    if (resident + std::max(kLeastMarginBytes, limit / 8) > limit &&
+        resident > least_resident_bytes_ + (limit / 64)) {
+      trim_heap();
+      least_resident_bytes_ = resident_bytes();
+    }
+  }
+  return std::malloc(bytes);
+}
+
 void* BlockCache::allocate(size_t bytes) {
   if (bytes <= kLeastBytes || bytes > kMostBytes || bytes > class_bytes_.load(std::memory_order_relaxed))
-    return std::malloc(bytes);
+    return allocate_anew(bytes);
   const size_t number = class_within(bytes - 1) + 1;
   for (std::atomic<void*>& slot : kept_[number]) {
     if (slot.load(std::memory_order_relaxed) == nullptr) continue;
     if (void* const block = slot.exchange(nullptr, std::memory_order_acquire)) return block;
   }
-  return std::malloc(size_of_class(number));
+  return allocate_anew(size_of_class(number));
 }
 
 void BlockCache::release(void* block) {

@@ -7,7 +7,10 @@
 #include <random>
 #include <string_view>
 #include <thread>
+#include <utility>
 #include <vector>
+
+#include "base/usage.h"
 
 namespace prefixsort {
 namespace {
@@ -47,6 +50,21 @@ TEST(BlockCache, NoTwoThreadsGetTheSameBlock) {
   }
   threads.clear();
   cache.clear();
+}
+
+TEST(BlockCache, HolesInTheHeapAreGivenBackNearTheLimit) {
+  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+    GTEST_SKIP() << "no heap of glibc's";
+  constexpr size_t kBlockBytes = 100 << 10;
+  BlockCache cache;
+  std::vector<void*> blocks(400);
+  for (void*& block : blocks) block = std::memset(cache.allocate(kBlockBytes), 1, kBlockBytes);
+  for (size_t at = 0; at < blocks.size(); at += 2) cache.release(std::exchange(blocks[at], nullptr));
+  const uint64_t before = resident_bytes();
+  cache.trim_near(before);
+  cache.release(cache.allocate(before / 32));
+  EXPECT_LT(resident_bytes(), before - (kBlockBytes * blocks.size() / 4));
+  for (void* const block : blocks) cache.release(block);
 }
 
 }  // namespace

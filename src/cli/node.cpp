@@ -37,13 +37,15 @@ void prepare_process(const ClusterFile& cluster) {
   // NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread so far
   ::mallopt(M_ARENA_MAX, heap_arenas(cluster));
   ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 128, 16 << 20)));
-  const uint64_t kept_bytes = Limits(cluster).spill_bytes / heap_arenas(cluster);
+  const Limits limits(cluster);
+  const uint64_t kept_bytes = limits.spill_bytes / heap_arenas(cluster);
   ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(kept_bytes, 1 << 30)));
   // NOLINTEND(concurrency-mt-unsafe)
-  block_cache.keep_up_to(std::min<uint64_t>(cluster.memory_bytes / 40, 48 << 20));
+  block_cache.keep_up_to(std::min<uint64_t>(limits.cache_bytes, 48 << 20));
+  block_cache.trim_near(cluster.memory_bytes);
   most_workspaces = codec_workspaces(cluster);
-  most_idle_model_bytes = cluster.memory_bytes / 64;
-  most_index_cache_bytes = cluster.memory_bytes / 64;
+  most_idle_model_bytes = limits.cache_bytes;
+  most_index_cache_bytes = limits.cache_bytes;
 }
 
 // Or a power cut soon after the folder was copied here would leave empty files, and a node that cannot start.

@@ -24,7 +24,9 @@ struct Limits {
     sieve_bytes = sort_bytes - std::max<uint64_t>(14 << 20, sort_bytes / 16);
     // The smallest nodes' sort takes more than its half, and their readers of long keys need room too.
     constexpr uint64_t kReadersBytes = 4 << 20;
-    spill_bytes = std::min(shared_bytes / 4, shared_bytes - sort_bytes - (shared_bytes / 8) - kReadersBytes);
+    cache_bytes = shared_bytes / 64;
+    spill_bytes = std::min((shared_bytes / 4) - (3 * cache_bytes),
+                           shared_bytes - sort_bytes - (shared_bytes / 8) - kReadersBytes);
     window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
     constexpr uint64_t kTrainingBytesPerSampleByte = 40;  // on random bytes; text takes about ten
     training_bytes = std::min<uint64_t>(sort_bytes / kTrainingBytesPerSampleByte, 5 << 20);
@@ -60,6 +62,7 @@ struct Limits {
   uint64_t sort_bytes;
   uint64_t sieve_bytes;        // of those; the rest sorts the new keys
   uint64_t beside_sort_bytes;  // for training or a list of removals, while that memory is in use
+  uint64_t cache_bytes;        // each, for freed blocks, idle models and pages of indexes
   uint64_t spill_bytes;
   uint64_t window_bytes;    // of zstd input
   uint64_t training_bytes;  // the sample for a text model, if training can borrow the sort's memory
