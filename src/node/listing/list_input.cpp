@@ -8,9 +8,12 @@
 #include "node/listing/input_files.h"
 #include "node/listing/job_lists.h"
 #include "node/listing/known_set.h"
+#include "sorter/crew.h"
 
 namespace prefixsort {
 namespace {
+
+constexpr int kListsAtOnce = 16;
 
 // Whether a file is probably in the version before `generation`.
 bool is_recalled(const ListedFile& file, const FileHistory::Recalled& past, uint64_t generation) {
@@ -77,12 +80,22 @@ class Lister {
     const auto cluster = node_.cluster.get();
     pb::ListedInput compared;
     CommonFiles common(node_.store.scratch());
-    for (const pb::FileListing& listing : request_.lists()) {
-      const auto files = listing.node() == node_.self.node ? lists_.find(listing) : lists_.fetch(listing);
-      if (!files)
-        fail(Fault::kUnreachable, "cannot get the list of {}'s files",
-             cluster->nodes.at(listing.node()).name);
-      if (request_.lists_size() > 1) common.add(listing.node(), *files);
+    const auto& lists = request_.lists();
+    for (int first = 0; first < lists.size(); first += kListsAtOnce) {
+      std::vector<std::optional<Listing>> files(std::min(kListsAtOnce, lists.size() - first));
+      const auto listing_of = [&](size_t place) -> const auto& {
+        return lists[first + static_cast<int>(place)];
+      };
+      Crew().share(files.size(), files.size(), [&](size_t place) {
+        const pb::FileListing& listing = listing_of(place);
+        files[place] = listing.node() == node_.self.node ? lists_.find(listing) : lists_.fetch(listing);
+      });
+      for (size_t place = 0; place < files.size(); ++place) {
+        const uint32_t node = listing_of(place).node();
+        if (!files[place])
+          fail(Fault::kUnreachable, "cannot get the list of {}'s files", cluster->nodes.at(node).name);
+        if (lists.size() > 1) common.add(node, *files[place]);
+      }
     }
     const auto [needless, overlap] = common.finish();
     if (overlap) {
