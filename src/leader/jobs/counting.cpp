@@ -130,6 +130,11 @@ void name_unknown(const LeaderContext& context, pb::Report& report, const Round&
   }
 }
 
+bool misses_a_node(const LeaderContext& context, const Round& round) {
+  const auto is_up = [&](const pb::Counts& counts) { return context.world.up(counts.own().node()); };
+  return std::cmp_less(std::ranges::count_if(round.answers, is_up), context.registry.nodes_up().size());
+}
+
 void name_unknown(pb::Report& report, NodeId node) {
   pb::NodeCounts& unseen = *report.add_nodes();
   unseen.set_node(node);

@@ -24,6 +24,8 @@ void merge_counts(pb::Report& report, const Round& round);
 void name_unknown(const LeaderContext& context, pb::Report& report, const Round& round,
                   const pb::JobRecord& job);
 void name_unknown(pb::Report& report, NodeId node);
+// Whether a node that is up has not answered.
+bool misses_a_node(const LeaderContext& context, const Round& round);
 // Whether the report has more than one life of the node.
 bool has_restarted(const pb::Report& report, NodeId node);
 // What all nodes have sent and received for sorting and replication.

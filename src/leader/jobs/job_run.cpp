@@ -297,7 +297,8 @@ void JobRun::count_finally(int64_t now_ms) {
                    const bool moving =
                        ((cut_short || had_losers) && exchanged_bytes(report_) != before_bytes) ||
                        (cut_short && std::ranges::any_of(round.answers, &pb::Counts::busy));
-                   if ((moving && context_.host.steady_ms() < last_count_ms_) || doubts_an_absence()) {
+                   const bool repeats = moving || (misses_a_node(context_, round) && recounts_left_-- > 0);
+                   if ((repeats && context_.host.steady_ms() < last_count_ms_) || doubts_an_absence()) {
                      next_count_ms_ = context_.host.steady_ms() + (heartbeat_ms(record_.nodes()) / 2);
                      return;
                    }

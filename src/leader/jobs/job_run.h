@@ -70,6 +70,7 @@ class JobRun {
   int64_t next_count_ms_ = INT64_MAX;  // after the verdict
   int64_t last_count_ms_ = 0;
   bool counted_ = false;
+  int recounts_left_ = 4;    // for nodes that are up, but whose answers were lost
   std::set<NodeId> absent_;  // at the verdict, and those that had crashed before
   uint64_t cpu_at_start_ms_;
 };
