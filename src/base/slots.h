@@ -12,7 +12,7 @@ namespace prefixsort {
 // Lets only so many threads do something at once. Thread-safe.
 class Slots {
  public:
-  Slots(unsigned count, Rank rank) : free_(count), rank_(rank) {}
+  Slots(unsigned count, Rank rank) : count_(count), free_(count), rank_(rank) {}
 
   // One slot, for as long as the result lives. `check` is called while waiting, and may throw to stop.
   std::shared_ptr<void> take(const std::function<void()>& check) {
@@ -28,9 +28,15 @@ class Slots {
             }};
   }
 
+  bool is_in_use() {
+    const std::lock_guard lock(mutex_);
+    return free_ < count_;
+  }
+
  private:
   std::mutex mutex_;
   std::condition_variable freed_;
+  const unsigned count_;
   unsigned free_;
   const Rank rank_;
 };

@@ -7,8 +7,14 @@ namespace prefixsort {
 
 bool SliceTable::defer(size_t range, const std::function<void()>& resume) {
   const std::scoped_lock lock(mutex_);
+  furthest_asked_ = std::max(furthest_asked_, range);
   if (range >= reached_) deferred_.emplace(range, resume);
   return range >= reached_;
+}
+
+size_t SliceTable::lead() const {
+  const std::scoped_lock lock(mutex_);
+  return reached_ - std::min(reached_, furthest_asked_);
 }
 
 bool SliceTable::is_closed() const {

@@ -29,6 +29,8 @@ class SliceTable {
   // The run is in the store, or has been given up.
   void close() { reach(SIZE_MAX); }
   bool is_closed() const;
+  // How many ranges are written beyond the last that has been asked for.
+  size_t lead() const;
 
  private:
   friend class RunPacker;
@@ -38,6 +40,7 @@ class SliceTable {
   uint64_t plan_id_ = 0;
   std::vector<SlicePlace> slices_;  // of the ranges that are written
   size_t reached_ = 0;
+  size_t furthest_asked_ = 0;
   std::multimap<size_t, std::function<void()>> deferred_;  // by range
 };
 

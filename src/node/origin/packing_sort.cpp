@@ -71,6 +71,15 @@ bool suits_packing(std::string_view first_lines) {
   return text_bytes * packed.size() / texts.size() <= kLeeway * prefix_bytes;
 }
 
+// Every range needs the sort, so it gets the cores first. But merges free the slots that keep the links busy,
+// so it pauses for them while it is well ahead of the owners.
+void yield_to_merges(NodeContext& node, const SliceTable& slices, size_t ranges) {
+  constexpr int kMostPauseMs = 50;
+  for (int ms = 0; ms < kMostPauseMs && slices.lead() > 1 + (ranges / 16) && node.merge_turns.is_in_use();
+       ++ms)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
 // However the sort ends, the calls that wait for it must go on.
 class ListedTable {
  public:
@@ -130,13 +139,12 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
                     .read_bytes = run_read_bytes(node.buffers),
                     .note_block = sampler.taker()},
                    *slices.table);
-  // Merges free the slots that keep the link busy, so the sort takes only what they leave of the cores.
-  std::packaged_task<void()> sort(
-      [&] { sorter.sort([&](SortedBucket& bucket) { packer.add(bucket); }, [&] { packer.give_up(); }); });
-  std::future<void> sorted = sort.get_future();
-  Workers yielding(1, kJobNiceness + 12);
-  yielding.post(std::ref(sort));
-  sorted.get();
+  const size_t ranges = loaded ? loaded->plan.splitters.size() + 1 : 1;
+  const auto add = [&](SortedBucket& bucket) {
+    packer.add(bucket);
+    yield_to_merges(node, *slices.table, ranges);
+  };
+  sorter.sort(add, [&] { packer.give_up(); });
   packer.finish();
   metadata.set_front_coded_bytes(packer.front_coded_bytes());
   metadata.set_prefix_credit(std::max(metadata.prefix_credit(), packer.prefix_credit()));
