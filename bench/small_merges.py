@@ -57,10 +57,10 @@ def built_table(
     """Add to the list whatever is merged. At the end, the table and its D are checked against it."""
     binary, keys = options.binary.resolve(), work / "keys"
     given = generate(binary, keys, min(size, 4 * DAY_BYTES), 1000)
-    choices = ProductOptions(NODES, options.memory, "before-commit", "network")
+    choices = ProductOptions(NODES, options.memory, "after-commit", "network")
     workload = Workload(work, work, add_up(given), 0)
     with start_product(Product(binary.name, binary, choices, None, workload, work / "cluster")) as product:
-        run_job(product, "submit", keys, "--mirror", choices.mirror)
+        run_job(product, "submit", keys)
         report = product.work / "report.json"
         run(product.command("job", "wait", json.loads(report.read_text())["job"], "--mirrored"))
         for done in range(4 * DAY_BYTES, size, DAY_BYTES):

@@ -174,3 +174,17 @@ def test_a_second_load_replaces_the_damaged_copies_that_it_keeps(five, damaged):
     five.destroy(node_of(paths[1]))
     five.run("submit", "t", "--dataset", "d")
     assert five.run("cat", "t").stdout == lines(2000) + b"zzz\n"
+
+
+def test_a_repair_replaces_a_layer_that_holds_other_keys(make_cluster):
+    cluster = make_cluster(nodes=3, env={"PREFIXSORT_HASTE": "10"})
+    keys = mirrored_table(cluster)
+    cluster.run("merge", "t", "-", "--keep", 1, stdin=(more := lines(2000, seed=2)))
+    wait_until(lambda: len(list(cluster.dir("n1").glob("data/*/layer-*"))) > 1, "the first version to go")
+    cluster.down()
+    shutil.copy(*list(cluster.dir("n1").glob("data/*/layer-*"))[:2])
+    cluster.up()
+    assert "was not made from" in cluster.log("n1")
+    wait_until(lambda: not shown(cluster)["at_risk"], "the repair")
+    assert cluster.run("cat", "t").stdout.split() == sorted((keys + more).split())
+    assert "copy_failed" not in cluster.log(cluster.leader())

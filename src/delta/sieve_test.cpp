@@ -241,7 +241,10 @@ TEST_F(SieveTest, AKeyMayRepeatMoreOftenThanTheTableCounts) {
 
 TEST_F(SieveTest, NoDamageGivesWrongKeys) {
   const KeyCounts keys = some_keys(1, 100);
-  keep(keys, runs_of({keys}), nullptr);
+  const KeyCounts first = keys_within({keys, {{"gone", 1}}});
+  const auto lower = keep(first, runs_of({first}), nullptr);
+  Sieve second(*lower, [] {});
+  keep(keys, finish(second, sift(second, keys)), lower.get());
   const std::string whole = read_file(kept_path_);
   for (size_t at = 0; at < whole.size(); at += 37) {
     std::string damaged = whole;

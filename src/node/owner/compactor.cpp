@@ -35,6 +35,12 @@ void replace(Store& store, const FileKey& key, const std::function<void(const Se
 }
 
 void flatten_layer(NodeContext& node, const FileKey& key) {
+  // Or each try would fill the disk, and fail the commits that run beside it.
+  const LayerStack stack = node.store.stack_of(key);
+  const uint64_t key_bytes =
+      sum_of(stack, &LayerFigures::stored_bytes) / (1 + sum_of(stack, &LayerFigures::own_keys));
+  if (std::filesystem::space(node.store.scratch()).available < key_bytes * stack.back().keys)
+    fail(Fault::kDisk, "the disk has no room to rewrite {}", node.store.path_of(to_name(key)).string());
   replace(node.store, key, [&](const Segment& segment, File out) {
     flatten(segment, node.rewrite_models.choose(to_name(key).job(), segment), medium_of(std::move(out)),
             [] {});

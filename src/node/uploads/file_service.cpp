@@ -65,10 +65,17 @@ bool has_layer(NodeContext& node, Charge charge, NodeId target, const FileKey& l
 pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
   constexpr int kMostSurprises = 3;
   std::set<FileKey> sent;
+  std::set<FileKey> misfits;  // the target has other keys under these names
   for (int surprises = 0;;) {
     const LayerStack stack = node.store.stack_of(to_key(command.name()));
     size_t held = stack.size() - 1;
-    while (held > 0 && !has_layer(node, charge, command.target(), stack[held - 1].key, task)) --held;
+    const auto serves = [&](const LayerFigures& layer, const LayerFigures& above) {
+      // A delta of an old release may not know its parent's digest, and no version vouches for a layer.
+      const bool is_in_doubt = misfits.contains(layer.key) || (above.is_old && !layer.is_listed);
+      return (!is_in_doubt || sent.contains(layer.key)) &&
+             has_layer(node, charge, command.target(), layer.key, task);
+    };
+    while (held > 0 && !serves(stack[held - 1], stack[held])) --held;
     pb::CopyFile lower = command;
     *lower.mutable_name() =
         as_kind(to_name(stack[held].key), stack[held].is_listed ? pb::KIND_SEGMENT : pb::KIND_LAYER);
@@ -79,6 +86,7 @@ pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& com
       sent.insert(stack[held].key);
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing || ++surprises == kMostSurprises) throw;
+      if (held > 0) misfits.insert(stack[held - 1].key);
     }
   }
 }
