@@ -115,9 +115,12 @@ bool Compactor::pass() {
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
   std::ranges::sort(plan, {}, &Compaction::flattens);
   const int64_t stale_ms = steady_ms() + std::max<int64_t>(1000, 20 * (steady_ms() - began_ms));
+  // A node that takes appends is never idle.
+  constexpr unsigned kMostPassesPutOff = 3;
+  const bool merges_wait = passes_put_off_ < kMostPassesPutOff;
   bool put_off = false;
   for (const Compaction& one : plan) {
-    if (!one.is_urgent && node_.tasks.count() > 0) {
+    if ((one.flattens ? !one.is_urgent : merges_wait) && node_.tasks.count() > 0) {
       put_off = true;
       continue;
     }
@@ -126,6 +129,7 @@ bool Compactor::pass() {
     };
     if (attempt(work) && steady_ms() > stale_ms) return true;
   }
+  passes_put_off_ = put_off ? passes_put_off_ + 1 : 0;
   if (!put_off) seen_version_ = version;
   return false;
 }

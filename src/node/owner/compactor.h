@@ -28,6 +28,7 @@ class Compactor {
   NodeContext& node_;
   std::atomic<bool> running_ = false;
   uint64_t seen_version_ = 0;
+  unsigned passes_put_off_ = 0;  // in a row
   Workers worker_{1, 19};
 };
 
