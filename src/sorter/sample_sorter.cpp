@@ -27,7 +27,8 @@ class WeighedSample {
     const std::scoped_lock lock(mutex_);
     picker_.pick(lines, [&](std::string_view key) {
       const uint64_t hash = checksum(key);
-      if (std::exchange(recent_[hash % recent_.size()], hash) != hash) take_(key, picker_.step_bytes * 3 / 4);
+      if (std::exchange(recent_[hash % recent_.size()], hash) != hash)
+        take_(key, std::max(picker_.step_bytes, key.size()) * 3 / 4);  // a long line is picked many times
     });
   }
 

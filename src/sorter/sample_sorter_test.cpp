@@ -150,6 +150,19 @@ TEST_F(SampleSorterTest, SortsTheLongestKeysThatPartAtTheirEnd) {
   expect_sorts(keys);
 }
 
+TEST_F(SampleSorterTest, ItsSampleWeighsLongKeysInFullAndRepeatsOnce) {
+  std::vector<std::string> keys = paths(10'000);
+  for (char start = 'k'; start < 'o'; ++start) keys.emplace_back(550'000, start);
+  keys.insert(keys.end(), 10'000, std::string(220, 'z'));
+  std::array<double, 3> weights{};
+  options_.sample = [&](std::string_view key, uint64_t bytes) {
+    weights[key < "k" ? 0 : key < "z" ? 1 : 2] += static_cast<double>(bytes);
+  };
+  read(keys);
+  EXPECT_NEAR(weights[1] / weights[0], 1, 0.1);
+  EXPECT_LT(weights[2] / weights[0], 0.01);
+}
+
 TEST_F(SampleSorterTest, AFailureOnOneThreadEndsAll) {
   options_.threads = 3;
   options_.memory_bytes = 200 << 20;
