@@ -56,6 +56,11 @@ These came together, as none works without the others.
 
 The chain code, which busy nodes used in the model's place for a third more bytes, is deleted.
 
+## What went wrong
+
+Cutting timestamps by masks let a number of over 64 digits leave a body longer than the format allows. Unpacking refused it, so a job would have failed rather than stored it.
+The seeded tests found it, and one of them now tries long bodies of each kind at every offset.
+
 ## The roofline
 
 A key of `urls` has 10.3 fields and 7.9 spelled letters. Packing takes 8 gathers of 16 for it, and unpacking 3.3. Here a gather takes 2.8 ns from the first cache and 7.6 from the second,

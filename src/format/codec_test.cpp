@@ -179,6 +179,23 @@ TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
   }
 }
 
+// Fields are cut with bit masks, so each length must be tried at each place in a mask.
+TEST(CodecTest, RoundTripsLongBodiesAtEveryOffset) {
+  Random random(22);
+  const TextModel model(stored_model());
+  for (const std::string_view alphabet : {"0123456789", "0000000a", "ab", "0a", "aB", "aB0-", "%20", "-."}) {
+    for (size_t size = 1; size <= 200; ++size) {
+      std::string text;
+      for (size_t offset = 0; offset < 64; ++offset)
+        text.append(1 + ((offset - text.size()) % 64), '\n') += draw(random, alphabet, size);
+      std::array<std::string, 3> rooms;
+      text::pack_text(model.tables().model, text, {}, rooms[0]);
+      text::unpack_text(model.tables().model, rooms[0], text.size(), rooms[1], rooms[2]);
+      ASSERT_TRUE(rooms[1] == text) << alphabet << ' ' << size;
+    }
+  }
+}
+
 TEST(CodecTest, AModelBeatsZstdOnTextLikeItsSample) {
   Random random(4);
   const TextModel model(stored_model());

@@ -124,6 +124,7 @@ inline size_t split_number(const Marks& marks, size_t at, uint64_t digit, unsign
   at += std::countr_zero(long_ones);
   const size_t end = at + std::countr_one(digit >> std::countr_zero(long_ones));
   fill(marks[kStart], at + 1, end - at - 1, false);
+  set(marks[kStart], end);  // more digits may follow, and the start that kept their body short may be gone
   while (end - at >= kLongNumberDigits) set(marks[kStart], at += std::min<size_t>(end - at - 6, 8));
   return end;
 }
