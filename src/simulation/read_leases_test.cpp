@@ -25,7 +25,9 @@ class LeasedCluster {
     elect();
     every(50, [this] { tick(); });
     every(10, [this] { read(any_node()); });
-    every(300, [this] { write(); });
+    every(300, [this] {
+      if (writes) write();
+    });
   }
 
   void run(int64_t duration_ms) {
@@ -39,6 +41,9 @@ class LeasedCluster {
     leader_ = {};
   }
 
+  void replace_leader() { depose(4000); }
+
+  bool writes = true;
   size_t stale_reads = 0;
   size_t cached_reads = 0;
   size_t asked_reads = 0;
@@ -51,6 +56,7 @@ class LeasedCluster {
     Stamp stamp;
     Stamp table;
     uint64_t promised_epoch = 0;
+    Stamp previous{};
   };
   struct Process {
     std::unique_ptr<ReadLease> lease;
@@ -146,12 +152,13 @@ class LeasedCluster {
       if (nodes_[keeper].disk.stamp > newest.stamp) newest = nodes_[keeper].disk;
     }
     leader_ = {.node = any_node(),
-               .head = {{epoch_, newest.stamp.sequence + 1}, newest.table, epoch_},
+               .head = {{epoch_, newest.stamp.sequence + 1}, newest.table, epoch_, newest.stamp},
                .began_ms = time_.now_ms()};
   }
 
   void write() {
     if (leader_.node == kNoNode || !runs(leader_.node) || leader_.head.stamp != leader_.shown.stamp) return;
+    leader_.head.previous = leader_.head.stamp;
     ++leader_.head.stamp.sequence;
     leader_.head.table = leader_.head.stamp;
     leader_.began_ms = time_.now_ms();
@@ -167,6 +174,8 @@ class LeasedCluster {
     keeper::Request request;
     request.set_epoch(head.stamp.epoch);
     request.set_settled(settled);
+    set_stamp(request.mutable_append()->mutable_previous(), head.previous);
+    request.mutable_append()->set_is_visible(head.table == head.stamp);
     machine.process->is_verified |= std::exchange(machine.disk, head).stamp == head.stamp;
     answer.set_verified(machine.process->is_verified);
     answer.set_config(config_.SerializeAsString());
@@ -199,10 +208,11 @@ class LeasedCluster {
       known_ = std::max(known_, head.table);
       longest_write_ms = std::max(longest_write_ms, time_.now_ms() - leader_.began_ms);
     }
+    const Stamp visible = left.visible();
     for (const NodeId node : left.nodes()) {
       call(
           leader_.node, node,
-          [=, this](Machine& one) { return one.process->lease->recall(head.stamp, clock_ms(node)); },
+          [=, this](Machine& one) { return one.process->lease->recall(visible, clock_ms(node)); },
           [=, this](const keeper::Answer& answer) {
             if (leader_.to_recall && leader_.head.stamp == head.stamp)
               leader_.to_recall->release({{node, answer}});
@@ -305,6 +315,17 @@ TEST(ReadLeases, WithoutFaultsNoWriteWaitsForALease) {
   LeasedCluster cluster(1, Flaw::kNone);
   cluster.run(60'000);
   EXPECT_LT(cluster.longest_write_ms, kLeaseMs / 4);
+}
+
+TEST(ReadLeases, NodesKeepTheirViewsUnderANewLeader) {
+  LeasedCluster cluster(1, Flaw::kNone);
+  cluster.run(5'000);
+  cluster.writes = false;
+  cluster.run(5'000);
+  const size_t before = cluster.asked_reads + cluster.stand_in_reads;
+  cluster.replace_leader();
+  cluster.run(10'000);
+  EXPECT_EQ(cluster.asked_reads + cluster.stand_in_reads, before);
 }
 
 TEST(ReadLeases, ReadsGoOnWithoutALeader) {

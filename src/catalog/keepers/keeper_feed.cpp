@@ -39,7 +39,10 @@ KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& leas
       epoch_(start.head.epoch),
       founding_(start.config.founding()),
       head_(start.previous) {
-  add(start.head, start.changes, {}, true);
+  // Nodes keep their views under a new leader, unless it has gone on without some writes.
+  const auto& gaps = start.config.gaps();
+  add(start.head, start.changes, {}, !gaps.empty() && gaps.rbegin()->epoch() == epoch_);
+  unsettled_writes_ = 1;  // the last leader's, perhaps
   set_config(start.config);
 }
 
@@ -149,12 +152,12 @@ void KeeperFeed::await_watchers(Stamp write, const keeper::Config& config) {
 
 void KeeperFeed::recall_leases(Stamp write) {
   constexpr int64_t kRepeatAfterMs = 1000;
-  keeper::Request recall;
-  set_stamp(recall.mutable_poll()->mutable_recall(), write);
   std::unique_lock lock(mutex_);
   lessees_.expire(boot_ms());
   Lessees left = lessees_;
   lock.unlock();
+  keeper::Request recall;
+  set_stamp(recall.mutable_poll()->mutable_recall(), std::min(write, left.visible()));
   for (bool is_first = true; const int64_t wait_ms = left.expire(boot_ms()); is_first = false) {
     if (!lease_.holds()) fail(Fault::kStale, "the term ended before all readers knew of the write");
     if (!is_first) std::this_thread::sleep_for(kWatchersGap);

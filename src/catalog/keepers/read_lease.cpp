@@ -32,11 +32,11 @@ ReadLease::ReadLease(NodeId self, uint32_t life) {
   self_.set_life(life);
 }
 
-// Stamps of two epochs may be of two histories, as after a restore.
+// A later epoch than the keepers have may be of another history, as after a restore.
 bool ReadLease::covers(Stamp stamp, int64_t now_ms) {
   const std::scoped_lock lock(mutex_);
   wanted_until_ms_ = now_ms + kIdleMs;
-  return now_ms < end_ms_ && stamp.epoch == visible_.epoch && stamp >= visible_;
+  return now_ms < end_ms_ && stamp.epoch <= epoch_ && stamp >= visible_;
 }
 
 KeeperWatch::Round ReadLease::next_round(std::span<const NodeId> keepers, size_t nodes, int64_t now_ms) {
@@ -70,6 +70,7 @@ void ReadLease::note_answer(NodeId keeper, const keeper::Answer& answer, int64_t
     quorum.insert(node);
     if (!is_quorum(config, quorum)) continue;
     end_ms_ = latest.end_ms;
+    epoch_ = answer.stamp().epoch();
     visible_ = sent_ms < recalled_ms_ + lease_ms ? std::max(visible, recalled_) : visible;
     return;
   }
@@ -94,16 +95,17 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
   verified_spell_ = answer.verified() ? std::optional(watch_spell) : std::nullopt;
   const Stamp before = std::exchange(stamp_, to_stamp(answer.stamp()));
   // Of writes that it has loaded, or been sent all together, it cannot tell.
-  if (stamp_ != before && (before != to_stamp(request.append().previous()) || before.epoch != stamp_.epoch ||
-                           request.append().is_visible())) {
+  if (stamp_ != before &&
+      (before != to_stamp(request.append().previous()) || request.append().is_visible())) {
     visible_ = stamp_;
     unsettled_since_ms_ = now_ms;
   }
-  if (request.epoch() == visible_.epoch && request.settled() >= visible_.sequence)
+  if (request.settled() != 0 && Stamp{request.epoch(), request.settled()} >= visible_)
     unsettled_since_ms_.reset();
   const std::string config = brief_config(answer.config());
   // Under a new config, later writes may not come here.
   if (std::exchange(config_, config) == config && !unsettled_since_ms_) return;
+  set_stamp(answer.mutable_visible(), visible_);
   ends_ms_[{0, kAnyLife}] = started_ms_ + lease_ms_;  // it may have answered anyone just before it started
   std::erase_if(ends_ms_, [&](const auto& lease) { return lease.second <= now_ms; });
   for (const auto& [process, end_ms] : ends_ms_) {
@@ -145,6 +147,7 @@ bool LeaseGrants::shows(const KeeperSnapshot& snapshot) const {
 // ---- The leader ----
 
 void Lessees::add(const keeper::Answer& answer, size_t nodes, int64_t now_ms) {
+  visible_ = std::max(visible_, to_stamp(answer.visible()));
   for (const keeper::Lessee& lessee : answer.lessees()) {
     const size_t end = lessee.life() == kAnyLife ? nodes : size_t{lessee.node()} + 1;
     for (size_t node = lessee.node(); node < end; ++node) {

@@ -60,6 +60,7 @@ class ReadLease {
   NodeSet members_;  // by the last answer; the cluster file may name others
   std::map<NodeId, Promise> promises_;
   int64_t end_ms_ = 0;
+  uint64_t epoch_ = 0;
   Stamp visible_;
   Stamp recalled_;
   int64_t recalled_ms_ = 0;
@@ -99,10 +100,13 @@ class Lessees {
   // Forgets those that have ended, and returns how long the rest last.
   int64_t expire(int64_t now_ms);
   NodeSet nodes() const;
+  // The last visible write that those keepers have, which a recall must name.
+  Stamp visible() const { return visible_; }
   // Takes the answers to a recall.
   void release(const KeeperAnswers& answers);
 
  private:
+  Stamp visible_;
   std::map<std::pair<NodeId, uint32_t>, int64_t> ends_ms_;
 };
 

@@ -14,6 +14,7 @@ keeper::Answer grant(Stamp visible) {
   keeper::Answer answer;
   answer.set_accepted(true);
   answer.set_config(majority_config(kKeepers).SerializeAsString());
+  set_stamp(answer.mutable_stamp(), visible);
   set_stamp(answer.mutable_visible(), visible);
   answer.add_lessees()->set_left_ms(kLeaseMs);
   return answer;
