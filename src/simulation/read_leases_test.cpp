@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "catalog/keepers/read_lease.h"
+#include "simulation/test_seeds.h"
 #include "simulation/timeline.h"
 
 namespace prefixsort {
@@ -299,8 +300,10 @@ size_t stale_reads(uint64_t seed, Flaw flaw) {
 }
 
 TEST(ReadLeases, NoReadIsStaleOrGoesBack) {
-  for (uint64_t seed = 0; seed < 16; ++seed) ASSERT_EQ(stale_reads(seed, Flaw::kNone), 0) << "seed " << seed;
+  for_each_seed(40, [](uint64_t seed) { EXPECT_EQ(stale_reads(seed, Flaw::kNone), 0); });
 }
+
+TEST(ReadLeases, NoStandInShowsAWriteThatALaterTermLacks) { EXPECT_EQ(stale_reads(379, Flaw::kNone), 0); }
 
 TEST(ReadLeases, EachStepIsNeeded) {
   for (const Flaw flaw :

@@ -181,8 +181,10 @@ void Lessees::release(const KeeperAnswers& answers) {
 bool vouch_for(const KeeperSnapshot& snapshot, const KeeperAnswers& answers) {
   NodeSet agreeing;
   for (const auto& [node, answer] : answers) {
-    if (answer.accepted() && answer.is_settled() && answer.config() == snapshot.config &&
-        to_stamp(answer.visible()) <= snapshot.stamp && to_stamp(answer.stamp()) >= snapshot.visible)
+    // A later term may have gone on without the snapshot's last write.
+    if (answer.accepted() && answer.is_settled() && answer.stamp().epoch() == snapshot.stamp.epoch &&
+        answer.config() == snapshot.config && to_stamp(answer.visible()) <= snapshot.stamp &&
+        to_stamp(answer.stamp()) >= snapshot.visible)
       agreeing.insert(node);
   }
   return is_quorum(parse_config(snapshot.config), agreeing);
