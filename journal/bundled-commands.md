@@ -37,10 +37,10 @@ A small night opens all of a holder's ranges at once, since a second wave would 
 |---|---|---|---|---|
 | 1 MB a node, before, on disk | 17,881 to 19,666 | 2,600 to 4,000 | 13.3 to 13.7 | 14.8 to 16.6 |
 | 1 MB a node, after, in memory | 5,101 | 1,850 | 5.4 | 7.1 |
-| 100 KB a node, after, in memory | 2,788 | 578 | 3.2 | 3.8 |
+| 100 KB a node, after, in memory; three in a row | 2,196 to 2,418 | 571 | 2.9 to 3.9 | 3.6 to 5.7 |
 | First night, before; after | 21,742; 17,342 | 15,800 | | |
 
-The times are not comparable, since the disks differ; the counts are. The last `merge` has 8.6 more messages a node at the leader. The one before it has 12.7, which misses the aim:
+The times are not comparable, since the disks differ; the counts are. The small merges have 6.3 to 7.2 more messages a node at the leader. The larger has 12.7, which misses the aim:
 it added a quarter to the table and split 563 ranges, and the parts of a split range are still run and copied one call each.
 
 **Time outside the job's clock** was 1.1 to 3.2 s: the last count, a round of deletions, a recount that nothing needed, and 12 to 17 writes to the catalogue. It is now 0.6 s, or 1.7 s when an old version is cleared away.
@@ -51,9 +51,10 @@ it added a quarter to the table and split 563 ranges, and the parts of a split r
 
 - The leader's turns were throttled to save its core, even with no call open. That made every phase of a small job wait for a timer.
 - A bundle's quick checks counted as progress, so slow updates looked stalled and the bundle replied in parts.
+- A range that got no keys sends its second holder nothing, so no receipt came, and the leader read that node's inventory: 2.2 calls a node. The row for 1 MB was taken before this was fixed.
 - The node that compares file lists fetched them one after another, which is 256 round trips. It now fetches 16 at once.
 
 ## The floor, and what is next
 
-A `merge` needs four calls a node: list, sort, update, and count. It takes two for the listing, one for the sort, three bundles, and still 2.2 inventories.
+A `merge` needs four calls a node: list, sort, update, and count. It takes two for the listing, one for the sort, and three bundles.
 A first night still has a call for each range and each copy. An origin still answers a holder with one slice a range, at about 30 µs and 45 bytes each.

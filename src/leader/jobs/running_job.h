@@ -14,8 +14,9 @@ struct RunningJob : JobSetting {
   Charge charge() const { return {record.id(), Counter::kSort}; }
   int64_t age_ms() const { return context.host.unix_ms() - record.submitted_unix_ms(); }
   // An answer that comes after the verdict is dropped.
-  void call(NodeId node, pb::Request request, int64_t timeout_ms, std::function<void(const Reply&)> done) {
-    context.calls.call(node, std::move(request), charge(), timeout_ms, until_verdict.bind(std::move(done)));
+  void call(NodeId node, const pb::Request& request, int64_t timeout_ms,
+            std::function<void(const Reply&)> done) {
+    context.calls.call(node, request, charge(), timeout_ms, until_verdict.bind(std::move(done)));
   }
   // Those that its base was made from, if it reads files in the same way. It stays the same for the whole
   // job.

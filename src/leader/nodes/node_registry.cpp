@@ -298,6 +298,8 @@ void NodeRegistry::take_outcome(NodeId owner, const pb::RangeOutcome& range, Out
   if (range.has_spending()) outcome.spending = range.spending();
   // An attempt that was called off, such as the loser of a race, has stored nothing that the job needs.
   if (!range.error().empty() && fault == Fault::kCancelled && range.has_spending()) changed.clear();
+  // An update that changes nothing sends its target no file.
+  if (range.receipts_size() == 1 && range.receipts(0).info().segment().change().none()) changed = {owner};
   if (range.has_culprit()) changed.insert(outcome.culprit = range.culprit());
   for (const pb::Receipt& receipt : range.receipts()) {
     // Holders merge deltas as they store them, which always leaves gaps.
