@@ -70,6 +70,16 @@ Five more runs of `cdx` fell into a stall of the whole machine, at a load of 1,0
 In the runs of 27.2 and 32.6 s, a late sort had been raced, so every node had two sources. An owner named the origin that it waited for only if one slice was missing, and links idled for 13 s.
 It now names an origin that has all of its missing slices. That case was not timed again.
 
+Timed again after [bundles](bundled-commands.md), in single runs on `urls` at a load of 100 to 140, over 69.4 s:
+
+| | Killed | Slowed | Paused | Cut off |
+|---|---|---|---|---|
+| A follower | 1.11 | 1.11 | 1.18 | 1.17 |
+| The leader | 1.18 | 1.20 | 1.21 | 1.22 |
+
+Rolling pauses of 2 s (`--nodes 28 --mbit 4 none-local rolling-pauses`) then took 59.2, 65.8 and 66.2 s over 42.2 s. That is 1.40 to 1.57, where the aim is 1.25 and 0.6.0 had 72.7 over 57.8 s.
+The exchange has got shorter, but each round that needs all nodes still waits out a pause. The links idle for 8 to 10 s before it and 8 to 16 s after it.
+
 **Why the rest misses.** A lost node of 16 has a sixteenth of the finished ranges and a sixteenth of their keys' first copies. Sending those again, with the open ranges, is 60 to 80 MB beside the job's 490, which is 1.14 by itself.
 A silent node adds the 3 to 4 s until the job does without it, and a leader the 4 s of its lease. Open ranges go on pulling from the other origins meanwhile, but are then dropped whole.
 A range that replaced one source and kept its other slices would turn those seconds into work. That was not built.
