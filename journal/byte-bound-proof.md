@@ -69,6 +69,8 @@ It prices its plan at the worst case, and makes a coarser one until that fits. A
 A node that has sorted dials its peers ahead of the plan, for at most 1/256 of its own source's credit. A split may be sorted three times, so four times that is set aside.
 The price of all handshakes is never more than that of every pair.
 
+A sort in stages makes further sources, which the plan prices like any others. The command for a second stage fits the node's allowance. A third follows only if the one before has proven 2 MiB, and the model that goes with it is paid from the surplus.
+
 With C = 0, shuffled input gets 20 to 40 ranges on any number of nodes. So a large cluster with few, long, unrelated keys uses
 few owners. That costs time only.
 

@@ -18,9 +18,8 @@ The real URLs are 558,399 from the End of Term 2024 seed lists (Apache-2.0).
 | real URLs | 4.59 | 1.90 | 1.07 | 3.28 |
 
 Strings and characters both spend half of their splitters on the hot key of `skew`, which costs almost nothing to
-send, and neither sees that long shared prefixes are nearly free. Front-coded bytes are also the cheapest to
-sample: a run's blocks are cut by that measure, so the product draws from their first keys, without the pass over
-the keys that this model makes.
+send, and neither sees that long shared prefixes are nearly free. The product draws them
+[as the keys pass](sending-while-sorting.md).
 
 The drawback is in the last column. Ranges are uneven in plain bytes, so work that touches whole keys, such as the
 digest, is less even than the network's. Parts are not affected, because owners cut them by size afterwards.
