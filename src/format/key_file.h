@@ -126,8 +126,6 @@ class KeyFile {
 
   // The rest is only for versions 1 to 4 (legacy/slotted_blocks.cpp).
   std::string first_key(uint64_t block) const;
-  // A start of the first key that is above all keys before the block. A run seldom reads anything for it.
-  std::string signpost(uint64_t block) const;
   uint64_t first_ordinal(uint64_t block) const;  // `keys()` for the block after the last
   Extent extent(uint64_t block) const;
   // The stored sizes of some blocks from `first` on: at least one.

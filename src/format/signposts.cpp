@@ -39,7 +39,7 @@ void Signposts::append(uint64_t block, std::string_view text) {
 }
 
 void Signposts::add(uint64_t block, const Entry& first) {
-  const std::string_view text = first.key.substr(0, first.lcp + 1 + kSlackBytes);
+  const std::string_view text = first.key.substr(0, first.lcp + 1);
   if (block % stride_ != 0 || text.size() > kMostTextBytes || block > UINT32_MAX) return;
   append(block, text);
   if (texts_.size() + (posts_.size() * sizeof(Post)) <= most_bytes_) return;
@@ -66,11 +66,6 @@ BlockSpan Signposts::around(std::string_view key) const {
   const auto above =
       std::ranges::upper_bound(posts_, key, {}, [&](const Post& post) { return text_of(post); });
   return {above == posts_.begin() ? 0 : above[-1].block, above == posts_.end() ? UINT64_MAX : above->block};
-}
-
-std::string_view Signposts::of_block(uint64_t block) const {
-  const auto found = std::ranges::lower_bound(posts_, block, {}, &Post::block);
-  return found != posts_.end() && found->block == block ? text_of(*found) : std::string_view();
 }
 
 }  // namespace prefixsort

@@ -20,9 +20,6 @@ struct BlockSpan {
 // first key that is above all keys before the block. Any block may lack one.
 class Signposts {
  public:
-  // What a signpost has beyond what it needs. A sample is a signpost, and other nodes' keys come between.
-  static constexpr size_t kSlackBytes = 24;
-
   // Keeps to about `most_bytes`, by leaving out every other one as often as need be.
   explicit Signposts(size_t most_bytes) : most_bytes_(most_bytes) {}
   // Nothing if the record is of another kind.
@@ -33,8 +30,6 @@ class Signposts {
 
   // All keys before these blocks are below `key`, and all keys after them are above it.
   BlockSpan around(std::string_view key) const;
-  // Empty if it has none.
-  std::string_view of_block(uint64_t block) const;
 
   bool bypasses_cache = false;  // the run was written so, and is best read so
 

@@ -99,11 +99,6 @@ std::string_view KeyFile::Slotted::ordinary_block(uint64_t block, std::string& b
 
 std::string KeyFile::first_key(uint64_t block) const { return slotted().first_key(slotted().slot(block)); }
 
-std::string KeyFile::signpost(uint64_t block) const {
-  const std::string_view text = slotted().signposts().of_block(block);
-  return text.empty() ? first_key(block) : std::string(text);
-}
-
 uint64_t KeyFile::first_ordinal(uint64_t block) const {
   return block == blocks() ? keys() : slotted().slot(block).first_ordinal;
 }
