@@ -77,4 +77,4 @@ Fixed tenths were not built, since a short sort would pay their bytes for nothin
 
 A file's end is fixed before it is read, by a guess of 200 MB/s. So one huge file on a slow disk can make a stage of several minutes. Later nights have no stages, since their runs are never synced.
 
-In simulation, 135 TB on 32 machines get over 80,000 ranges from the real planner. The widest has 2.4 times the mean, from samples drawn at random, which are worse than the real ones.
+In simulation, 135 TB on 32 machines get over 80,000 ranges from the real planner. The widest has 2.3 times the mean, from samples drawn at random, which are worse than the real ones.

@@ -16,6 +16,9 @@ class DeepFirstNight : public testing::Test {
     nodes_.set_costs({0, 10'000, 1000, 100, 600, 100});
     const Buckets keys = {{0, {kInputBytes / 385, kInputBytes, 1}}};
     nodes_.set_input(kSimulatedJob, {{keys}, kNodes * kMostStages, 0.08, true});
+  }
+
+  void submit() {
     cluster_.elect(0);
     cluster_.submit(kSimulatedJob, spec_of(pb::INPUT_LOCAL),
                     [](const Reply& reply) { EXPECT_FALSE(reply.error); });
@@ -50,6 +53,7 @@ class DeepFirstNight : public testing::Test {
 };
 
 TEST_F(DeepFirstNight, ARestartLosesOneStage) {
+  submit();
   while (splits_given_.size() < 3) time_.step();
   time_.after(2000, [&] { nodes_.kill(5); });
   time_.after(3000, [&] { nodes_.restart(5); });
@@ -59,8 +63,19 @@ TEST_F(DeepFirstNight, ARestartLosesOneStage) {
   EXPECT_EQ(source_set_.input.totals().bytes(), kInputBytes);
 }
 
+// Such a release had some nodes sort before others had listed, and gave each one split.
+TEST_F(DeepFirstNight, AJobOfAnEarlierReleaseKeepsItsSplits) {
+  pb::JobInput input;
+  input.add_listings()->set_node(0);
+  cluster_.write(Records::Change().put_packed("input", kSimulatedJob, input));
+  submit();
+  while (splits_given_.empty() && time_.now_ms() < 300'000) time_.step();
+  EXPECT_EQ(splits_given_, std::vector<size_t>{1});
+}
+
 // The simulation has no keys, so the top of the sample tree is played here. A key's number is its rank.
 TEST_F(DeepFirstNight, RangesAreEven) {
+  submit();
   run_to_plan();
   const pb::TakeSample& request = sizing_.sampling;
   constexpr uint64_t kChildren = 8;
@@ -75,6 +90,7 @@ TEST_F(DeepFirstNight, RangesAreEven) {
   }
   const KeyList sample = merge_samples(samples, {kChildren * request.max_keys(), 4 * request.max_bytes()});
   EXPECT_LT(sample.bytes(), kMaxMessageBytes);
+  EXPECT_EQ(KeyList(sample.stored()).size(), sample.size());
   const KeyList splitters(make_plan(source_set_, shape_, sizing_, sample).splitters());
   EXPECT_GT(splitters.size(), 80'000U);
   uint64_t widest = 0;

@@ -102,7 +102,7 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   sizing.sampling.set_bytes_per_key(bytes / (kSamplesPerRange * sizing.ranges));
   // This also limits a splitter's length, and a node holds some twenty copies of those. From 256 MiB up there
   // is room for keys that part only near the end of the longest allowed.
-  constexpr uint64_t kBytesPerKey = 64;
+  constexpr uint64_t kBytesPerKey = 96;
   const uint64_t ample_bytes = std::clamp<uint64_t>(kBytesPerKey * sizing.sampling.max_keys(),
                                                     kMaxKeyBytes + (64 << 10), kMaxMessageBytes / 5);
   sizing.sampling.set_max_bytes(std::min({budget.bytes() / 8 / sources, memory_bytes / 224, ample_bytes}));

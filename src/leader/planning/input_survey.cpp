@@ -237,6 +237,8 @@ void InputSurvey::store() {
   for (const auto& [node, listed] : std::exchange(listed_, {})) {
     *input_.add_listings() = listed.listing();
     input_.mutable_listings()->rbegin()->set_generation(generation_);
+    // The size decides on stages, and so how splits are numbered. An earlier release may have sorted some.
+    if (!unproved_.empty() || job_.base) input_.mutable_listings()->rbegin()->clear_megabytes();
   }
   for (const pb::FileListing& listing : input_.listings()) files += listing.files();
   for (pb::FileListing& listing : *input_.mutable_listings()) listing.set_sums(files > most_files());
