@@ -15,12 +15,12 @@ class AddressedCluster(HostCluster):
     """Its addresses are on the loopback device of the case's namespace, from which they can be taken."""
 
     def host(self, machine):
-        return f"10.77.0.{machine + 1}"
+        return f"10.9.0.{machine + 1}"
 
 
 def show(control):
     for host in range(5):
-        shell(f"ip address add 10.77.0.{host + 1}/32 dev lo")
+        shell(f"ip address add 10.9.0.{host + 1}/32 dev lo")
     c = AddressedCluster(5)
     c.put("index", url_lines("k", 2000), "--mirror", "before-commit")
     members = [int(member["machine"][1:]) for member in c.config()["etcd"]]
