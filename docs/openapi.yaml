@@ -427,6 +427,26 @@ paths:
             application/json:
               schema: {type: object, required: [status], properties: {status: {const: ok}}}
         default: {$ref: "#/components/responses/Error"}
+  /outback/{table}:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      summary: One of OutbackCDX's queries. appends.md lists the parameters.
+      responses: &outback_answers
+        "200":
+          description: As OutbackCDX words it
+          content: {text/plain: {}, application/xml: {}, application/json: {schema: {type: array}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Append the CDX or CDXJ lines in the body, with keys made from their URLs
+      parameters: [{name: badLines, in: query, schema: {enum: [error, skip]}}]
+      responses: *outback_answers
+  /outback/{table}/delete:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      summary: Remove the captures in the body
+      parameters: [{name: recanonicalize, in: query, description: 0 takes their keys as given, schema: {enum: [0, 1]}}]
+      responses: *outback_answers
+
 components:
   securitySchemes:
     token:

@@ -118,8 +118,12 @@ pb::JobSpec append_spec(const std::string& table, bool unique) {
 
 uint64_t commit_append(ClusterClient& client, Upload& upload, const pb::Posts& posts) {
   upload.set_posts(posts);
-  const pb::JobRecord record = await_verdict(client, upload.submit());
-  if (record.state() != pb::JOB_COMMITTED) fail(Fault::kFailed, "the append failed: {}", record.error());
+  return await_commit(client, upload.submit());
+}
+
+uint64_t await_commit(ClusterClient& client, uint64_t job) {
+  const pb::JobRecord record = await_verdict(client, job);
+  if (record.state() != pb::JOB_COMMITTED) fail(Fault::kFailed, "its merge failed: {}", record.error());
   return record.version();
 }
 

@@ -31,6 +31,7 @@ Appended append_lines(ClusterClient& client, const AppendRequest& request, const
 pb::JobSpec append_spec(const std::string& table, bool unique);
 // Submits the upload of an append, and returns its version. If it throws, `find_posts` tells more.
 uint64_t commit_append(ClusterClient& client, Upload& upload, const pb::Posts& posts);
+uint64_t await_commit(ClusterClient& client, uint64_t job);  // returns the version
 pb::PostStates find_posts(ClusterClient& client, const pb::Posts& posts);
 // The version that has the post, or 0 if none has yet. Throws if it can never be committed.
 uint64_t version_with(ClusterClient& client, const pb::PostStates::State& state);

@@ -1,3 +1,5 @@
+#include "http/cdx_routes.h"
+
 #include <fmt/chrono.h>
 
 #include <map>
@@ -241,17 +243,10 @@ bool has_lines(const ApiCall& call, const std::string& prefix, ReadResponse& res
   return TableSet::Cursor(tables, bounds).next();
 }
 
-// A query's keys and compiled filters take megabytes, so it exists only within a turn.
-void read_captures(const ApiCall& call, ReadResponse& response) {
-  std::optional<CdxQuery> query(call.target);
-  if (const auto& prefix = query->usual_prefix(); prefix && !has_lines(call, *prefix, response))
-    query.emplace(call.target, true);
-  CdxSearch(call, *query, response).run();
-}
-
 void search(const ApiCall& call) {
   try {
-    serve_read(call, ReadKind::kLookup, std::bind_front(read_captures, std::cref(call)));
+    serve_read(call, ReadKind::kLookup,
+               std::bind_front(read_captures, std::cref(call), std::cref(call.target)));
   } catch (const HttpError&) {
     throw;
   } catch (const Error& error) {
@@ -264,6 +259,14 @@ void search(const ApiCall& call) {
 }
 
 }  // namespace
+
+// A query's keys and compiled filters take megabytes, so it exists only within a turn.
+void read_captures(const ApiCall& call, const Target& target, ReadResponse& response) {
+  std::optional<CdxQuery> query(target);
+  if (const auto& prefix = query->usual_prefix(); prefix && !has_lines(call, *prefix, response))
+    query.emplace(target, true);
+  CdxSearch(call, *query, response).run();
+}
 
 std::vector<Route> cdx_routes() {
   return {{"GET", "/v1/tables/*/cdx", search, CdxQuery::parameters(), Right::kRead, true}};

@@ -123,8 +123,8 @@ void route(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& c
 std::vector<Route> routes_with(std::vector<Route> more) {
   std::vector<Route> all;
   for (const std::vector<Route>& routes :
-       {table_routes(), cdx_routes(), job_routes(), append_routes(), version_routes(), takedown_routes(),
-        output_root_routes(), cluster_routes(), view_routes(), std::move(more)})
+       {table_routes(), cdx_routes(), outback_routes(), job_routes(), append_routes(), version_routes(),
+        takedown_routes(), output_root_routes(), cluster_routes(), view_routes(), std::move(more)})
     all.insert(all.end(), routes.begin(), routes.end());
   return all;
 }

@@ -48,6 +48,7 @@ std::vector<Route> view_routes();
 std::vector<Route> takedown_routes();
 std::vector<Route> output_root_routes();
 std::vector<Route> cdx_routes();
+std::vector<Route> outback_routes();
 std::vector<Route> cluster_routes();
 // All those, and some more.
 std::vector<Route> routes_with(std::vector<Route> more);

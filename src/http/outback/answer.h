@@ -1,0 +1,43 @@
+#pragma once
+
+#include "http/cdx_line.h"
+#include "http/read_response.h"
+
+namespace prefixsort {
+
+// Answers one of OutbackCDX's queries by a query to the CDX server, whose lines it words anew.
+class OutbackAnswer : private ReadResponse {
+ public:
+  OutbackAnswer(const ApiCall& call, ReadResponse& response) : call_(call), response_(response) {}
+  ~OutbackAnswer() override = default;
+
+ protected:
+  void add_parameter(std::string_view name, std::string_view value);
+  // Writes `opening`, and gives each line to `take` until that returns false.
+  void run(std::string content_type, std::string opening);
+  virtual bool take(const CdxLine& line) = 0;
+  void put(std::string_view text) { response_.write(text); }
+
+ private:
+  void start(const pb::TableSummary& version, ResponseHead head) override;
+  void write(std::string_view line) override;
+  void count_read(uint64_t bytes) override { response_.count_read(bytes); }
+  void watch(ReadStep step) override { response_.watcher()(step); }
+
+  const ApiCall& call_;
+  ReadResponse& response_;
+  std::string target_ = "/?gzip=false";
+  std::string content_type_;
+  std::string opening_;
+};
+
+// By OutbackCDX's names and types. What the line lacks is "-", or null if it would be a number.
+Json outback_field(const CdxLine& line, std::string_view name);
+std::string outback_text(const CdxLine& line, std::string_view name);
+// Our name for one of its fields.
+std::string_view own_field_name(std::string_view name);
+
+void answer_plain_query(const ApiCall& call, ReadResponse& response);
+void answer_xml_query(const ApiCall& call, ReadResponse& response);
+
+}  // namespace prefixsort

@@ -1,0 +1,60 @@
+#include "http/outback/captures.h"
+
+#include "base/error.h"
+#include "http/ascii.h"
+#include "http/cdx_line.h"
+#include "http/surt.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kTimestampDigits = 14;
+
+[[noreturn]] void refuse(std::string_view line, std::string_view why) {
+  constexpr size_t kShownBytes = 300;
+  fail(Fault::kBadInput, "nothing was done, since a line {}. At line: {}", why, line.substr(0, kShownBytes));
+}
+
+std::string key_of(const CdxLine& line, const std::string& url) {
+  if (const auto method = line.field("method"))
+    return to_surt(with_request_body(url, *method, line.field("requestBody").value_or("")));
+  // In a CDX line, only the indexer's key has the request's body.
+  const size_t query = line.urlkey().find('?');
+  if (line.urlkey().find("__wb_method=", query) == std::string_view::npos) return to_surt(url);
+  return to_surt(url.substr(0, url.find_first_of("?#")).append(line.urlkey().substr(query)));
+}
+
+}  // namespace
+
+std::optional<std::string> to_stored_capture(std::string_view posted) {
+  take_prefix(posted, "\xEF\xBB\xBF");
+  posted = trimmed(posted, "\r");
+  if (posted.empty() || posted.starts_with(" CDX") || posted.starts_with("!meta ")) return std::nullopt;
+  if (posted.starts_with("@alias ")) fail(Fault::kUsage, "nothing was done: @alias lines are not supported");
+  const CdxLine line(posted);
+  const std::string_view time = line.timestamp();
+  if (!is_digits(time) || time.size() > kTimestampDigits)
+    refuse(posted, "has no timestamp of up to 14 digits");
+  const std::optional<std::string> url = line.field("url");
+  if (!url || !line.is_understood()) refuse(posted, "is neither CDX with clear columns nor CDXJ with a url");
+  std::string rest(time.end(), posted.end());
+  // A digest loses its "sha1:", so that filters and `collapse` see what answers show.
+  const std::string digest = line.field("digest").value_or("");
+  const size_t at = rest.find(fmt::format("{0}{1}{0}", line.is_cdxj() ? '"' : ' ', digest));
+  if (at != std::string::npos) rest.erase(at + 1, digest.find(':') + 1);
+  std::string stored = fmt::format("{} {:0<{}}{}", key_of(line, *url), time, kTimestampDigits, rest);
+  if (stored.size() > kMaxKeyBytes) refuse(posted, "is longer than 1 MiB with its key");
+  if (stored.find_first_of(" \n") + 1 + kTimestampDigits + rest.size() != stored.size())
+    refuse(posted, "has a URL that makes no key");
+  return stored;
+}
+
+std::string with_request_body(std::string url, std::string_view method, std::string_view body) {
+  if (method.empty() || lower_case(method) == "get") return url;
+  url = url.substr(0, url.find('#'));
+  return fmt::format("{}{}__wb_method={}{}{}", url, url.find('?') == std::string::npos ? '?' : '&', method,
+                     body.empty() ? "" : "&", body);
+}
+
+}  // namespace prefixsort

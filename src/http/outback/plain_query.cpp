@@ -1,0 +1,127 @@
+#include <fmt/ranges.h>
+
+#include "http/ascii.h"
+#include "http/outback/answer.h"
+#include "http/outback/captures.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr const char* kDefaultFields =
+    "urlkey,timestamp,url,mime,status,digest,redirecturl,robotflags,length,offset,filename";
+
+std::string with_own_field(std::string_view text) {
+  const std::string_view field = text.substr(0, text.find(':'));
+  return std::string(own_field_name(field)).append(text.substr(field.size()));
+}
+
+// After a tilde it is text to look for. Otherwise it is Java's expression for the whole field.
+std::string to_own_filter(std::string_view text) {
+  const bool contains = take_prefix(text, "~");
+  const bool is_negated = take_prefix(text, "!");
+  const size_t colon = text.find(':');
+  if (colon == std::string_view::npos || std::isalpha(static_cast<uint8_t>(text[0])) == 0)
+    fail(Fault::kUsage, "a filter is [~][!]FIELD:TEXT");
+  std::string expression;
+  for (const char byte : text.substr(colon + 1)) {
+    if (contains && std::string_view(R"(\^$.|?*+()[]{})").find(byte) != std::string_view::npos)
+      expression += '\\';
+    expression += byte;
+  }
+  return fmt::format("{0}{1}:{2}(?:{3}){2}", is_negated ? "!" : "", own_field_name(text.substr(0, colon)),
+                     contains ? ".*" : "", expression);
+}
+
+std::string to_compact(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+class PlainAnswer : public OutbackAnswer {
+ public:
+  using OutbackAnswer::OutbackAnswer;
+
+  void answer(const Target& target) {
+    constexpr size_t kMostFields = 32;
+    translate(target);
+    const std::string names = target.text("fl").value_or(kDefaultFields);
+    fields_ = split(names, ',');
+    if (fields_.size() > kMostFields) fail(Fault::kUsage, "fl may name {} fields", kMostFields);
+    has_all_fields_ = !target.text("fl");
+    output_ = target.text("output").value_or("");
+    if (output_ != "json" && output_ != "jsondict")
+      return run(output_ == "cdxj" ? "text/x-cdxj" : "text/plain; charset=utf-8", "");
+    has_rows_ = output_ == "json";
+    run("application/json", has_rows_ ? "[" + to_compact(fields_) : "[");
+    put("]");
+  }
+
+ private:
+  void translate(const Target& target) {
+    const auto option = [&](const char* name) { return target.text(name).value_or(""); };
+    const auto choice = [&](const char* name) {
+      const std::string text = lower_case(option(name));
+      return text == "default" ? "" : text;
+    };
+    add_parameter("url", with_request_body(option("url"), option("method"), option("requestBody")));
+    add_parameter("matchType", choice("matchType"));
+    add_parameter("sort", choice("sort"));
+    const std::string closest = choice("sort") == "closest" ? option("closest") : "";
+    add_parameter("closest", closest);
+    for (const char* name : {"from", "to"}) add_parameter(name, option(name).substr(0, 14));
+    if (const auto limit = target.text("limit")) add_parameter("limit", *limit);
+    for (const std::string& filter : target.texts("filter")) add_parameter("filter", to_own_filter(filter));
+    const std::string collapse = target.text("collapseToFirst").value_or(option("collapse"));
+    // OutbackCDX collapses after it has sorted, and the CDX server before.
+    if (!collapse.empty() && (choice("sort") == "reverse" || !closest.empty()))
+      fail(Fault::kUsage, "collapse is not supported together with sort");
+    add_parameter("collapse", with_own_field(collapse));
+  }
+
+  bool take(const CdxLine& line) override {
+    if (output_ == "cdxj") {
+      put(fmt::format("{} {} {}\n", line.urlkey(), line.timestamp(), to_compact(cdxj_object(line))));
+    } else if (output_ == "json" || output_ == "jsondict") {
+      put((std::exchange(has_rows_, true) ? "," : "") + to_compact(json_row(line)));
+    } else {
+      std::vector<std::string> values;
+      values.reserve(fields_.size());
+      for (const std::string_view name : fields_) values.push_back(outback_text(line, name));
+      put(fmt::format("{}\n", fmt::join(values, " ")));
+    }
+    return true;
+  }
+
+  Json json_row(const CdxLine& line) const {
+    Json row = output_ == "json" ? Json::array() : Json::object();
+    for (const std::string_view name : fields_) {
+      const Json value = outback_field(line, name);
+      if (row.is_array()) row.push_back(value);
+      if (row.is_object() && !value.is_null() && value != "-") row[std::string(name)] = value;
+    }
+    return row;
+  }
+
+  Json cdxj_object(const CdxLine& line) const {
+    Json object = Json::object();
+    for (const std::string_view name : fields_) {
+      const std::string text = outback_text(line, name);
+      if (name != "urlkey" && name != "timestamp" && text != "-") object[std::string(name)] = text;
+    }
+    for (const auto& [name, value] : line.fields().items()) {
+      if (has_all_fields_ && std::ranges::count(fields_, pywb_name(name), own_field_name) == 0)
+        object[name] = value;
+    }
+    return object;
+  }
+
+  std::vector<std::string_view> fields_;
+  bool has_all_fields_ = false;
+  std::string output_;
+  bool has_rows_ = false;
+};
+
+}  // namespace
+
+void answer_plain_query(const ApiCall& call, ReadResponse& response) {
+  PlainAnswer(call, response).answer(call.target);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,119 @@
+"""OutbackCDX's protocol, as its clients speak it."""
+
+import json
+from urllib.parse import quote_plus, urlencode
+from xml.etree import ElementTree
+
+import pytest
+from http_client import Api
+
+DIGEST = "B" * 32
+POSTED = f""" CDX N b a m s k r M S V g\r
+- 20050614070159 http://www.example.org/ text/html 200 sha1:{DIGEST} - - 900 337023 a.warc.gz\r
+- 2009 http://example.org/ warc/revisit - {DIGEST} - 17 b.warc.gz
+wrong 20200101000000 {{"url": "https://example.org/", "mime": "text/html", "status": "404", \
+"digest": "{'C' * 32}", "length": "5", "offset": "6", "filename": "c.warc.gz", "charset": "UTF-8"}}
+- 20210101000000 {{"url": "http://example.org/a&b<", "method": "POST", "requestBody": "x=1", \
+"offset": "7", "filename": "d.warc.gz"}}
+"""
+
+
+class Collection:
+    def __init__(self, cluster, name):
+        self.api, self.path = Api(cluster), f"/outback/{name}"
+
+    def post(self, text, suffix="", status=200):
+        return self.api.call("POST", self.path + suffix, text.encode(), status=status)
+
+    def query(self, **parameters):
+        response = self.api.open("GET", f"{self.path}?{urlencode(parameters, doseq=True)}")
+        text = response.read().decode()
+        assert response.status == 200, text
+        return text
+
+    def years(self, url="example.org", **parameters):
+        return [int(time[:4]) for time in self.query(url=url, fl="timestamp", **parameters).split()]
+
+
+@pytest.fixture
+def collection(shared_cluster, tmp_path):
+    collection = Collection(shared_cluster, tmp_path.name)
+    assert collection.post(POSTED) == b"Added 4 records\n"
+    return collection
+
+
+def test_the_server_makes_the_keys_and_stores_a_repeated_line_once(collection):
+    assert collection.post(POSTED + POSTED) == b"Added 8 records\n"
+    assert collection.query(url="http://example.org").splitlines() == [
+        f"org,example)/ 20050614070159 http://www.example.org/ text/html 200 {DIGEST} - - 900 337023 a.warc.gz",
+        f"org,example)/ 20090000000000 http://example.org/ warc/revisit 0 {DIGEST} - - - 17 b.warc.gz",
+        f"org,example)/ 20200101000000 https://example.org/ text/html 404 {'C' * 32} - - 5 6 c.warc.gz",
+    ]
+    assert collection.years("http://example.org/a&b<", method="POST", requestBody="x=1") == [2021]
+    assert collection.years("http://example.org/a&b<") == []
+
+
+def test_a_bad_line_refuses_the_post_unless_it_may_be_skipped(collection):
+    lines = f"- 2030 http://example.org/ text/html 200 {DIGEST} - 1 e.warc.gz\nnot a capture\n"
+    assert "At line: not a capture" in collection.post(lines, status=400)["error"]
+    assert "@alias" in collection.post(lines + "@alias a b\n", "?badLines=skip", status=400)["error"]
+    assert 2030 not in collection.years()
+    assert collection.post(lines * 30000, "?badLines=skip") == b"Added 30000 records\n"
+    assert collection.years() == [2005, 2009, 2020, 2030]
+
+
+def test_queries_have_outbacks_meanings(collection):
+    assert collection.years(sort="closest", closest="2019") == [2020, 2009, 2005]
+    assert collection.years(sort="closest", closest="") == collection.years(closest="2019") == [2005, 2009, 2020]
+    assert collection.years(sort="REVERSE", limit=1, to=2010, filter=r"!mimetype:warc\/revisit") == [2005]
+    assert collection.years(filter="mime:html") == []
+    assert collection.years(filter=["~mime:html", "~!original:www."]) == [2020]
+    assert collection.years(filter="~filename:.*") == []
+    assert collection.years("example.org/*", collapse="digest") == [2005, 2020, 2021]
+    for unsupported in ("?url=a&collapseToLast=digest", "?url=a&matchType=range", "?url=a&accesspoint=staff"):
+        collection.api.get(collection.path + unsupported, status=400)
+    collection.api.get(collection.path + "/stats", status=501)
+    collection.api.get("/outback/absent?url=a", status=404)
+
+
+def test_each_output_format(collection):
+    query = {"url": "example.org", "from": 2008, "fl": "timestamp,statuscode,length,filename"}
+    assert json.loads(collection.query(**query, output="json")) == [
+        ["timestamp", "statuscode", "length", "filename"],
+        [20090000000000, 0, None, "b.warc.gz"],
+        [20200101000000, 404, 5, "c.warc.gz"],
+    ]
+    assert [len(row) for row in json.loads(collection.query(**query, output="jsondict"))] == [3, 4]
+    assert collection.query(url="absent.org", output="jsondict") == "[]"
+    key, _, rest = collection.query(url="example.org", output="cdxj").splitlines()[-1].split(" ", 2)
+    assert (key, json.loads(rest)) == ("org,example)/", json.loads(POSTED.splitlines()[3].split(" ", 2)[2]))
+
+
+def test_the_xml_query(collection):
+    def ask(kind, url, more="", **parameters):
+        return ElementTree.fromstring(collection.query(q=f"type:{kind} url:{quote_plus(url)}{more}", **parameters))
+
+    results = ask("urlquery", "http://example.org/", " date:20100101000000").findall("results/result")
+    assert [(one.findtext("file"), one.findtext("compressedoffset"), one.findtext("closest")) for one in results] == [
+        ("a.warc.gz", "337023", None),
+        ("b.warc.gz", "17", "true"),
+        ("c.warc.gz", "6", None),
+    ]
+    page = ask("urlquery", "example.org", count=2, start_page=2)
+    assert [page.findtext(f"request/{name}") for name in ("numreturned", "numresults")] == ["1", "3"]
+    urls = ask("prefixquery", "http://example.org/").findall("results/result")
+    assert [[one.findtext(name) for name in ("originalurl", "numcaptures", "numversions")] for one in urls] == [
+        ["https://example.org/", "3", "2"],
+        ["http://example.org/a&b<", "1", "1"],
+    ]
+    assert ask("urlquery", "absent.org").findtext("error/title") == "Resource Not In Archive"
+
+
+def test_delete_takes_lines_as_they_were_posted_or_answered(collection):
+    twin = POSTED.splitlines()[1].replace("a.warc.gz", "twin.warc.gz")
+    collection.post(twin)
+    assert collection.post(POSTED.splitlines()[1], "/delete") == b"Deleted 1 records\n"
+    collection.post(collection.query(url="example.org", limit=-1), "/delete")
+    assert collection.query(url="example.org", fl="filename").split() == ["twin.warc.gz", "b.warc.gz"]
+    collection.post("org,example)/ 20050614070159", "/delete?recanonicalize=0")
+    assert collection.years("example.org/*") == [2009, 2021]
