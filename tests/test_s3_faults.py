@@ -57,6 +57,30 @@ def test_a_damaged_range_is_read_again(s3):
     assert not left and read(cluster, "ranges") == KEYS
 
 
+@pytest.mark.parametrize("damage", ["none", "passing", "lasting"])
+def test_long_ranges_are_read_again_only_if_they_do_not_add_up(s3, damage):
+    cluster, minio, proxy = s3
+    keys = sorted(key + b" %0300d" % number for number, key in enumerate(KEYS))
+    minio.put(f"in/long-{damage}", text := as_lines(keys))
+    sizes, spoilt = [], itertools.count()
+
+    def meddle(request):
+        status, fields, body = request.forward()
+        sizes.append(len(body))
+        is_long_range = 1 << 20 < len(body) < len(text) // 2
+        if is_long_range and damage != "none" and (next(spoilt) == 0 or damage == "lasting"):
+            body = body.replace(b" 000", b" 001", 1000)
+        return status, fields, body
+
+    proxy.meddle = meddle
+    done = cluster.run("submit", f"long-{damage}", "--shared", f"{ROOT}/in/long-{damage}", check=False)
+    if damage == "lasting":
+        assert done.returncode != 0 and b"long-lasting was damaged" in done.stderr
+        return
+    assert read(cluster, f"long-{damage}") == keys
+    assert sum(sizes) < 2.2 * len(text) if damage == "none" else next(spoilt) > 0
+
+
 def test_a_damaged_listing_loses_no_object(s3):
     cluster, minio, proxy = s3
     for name in "ab":

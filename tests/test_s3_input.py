@@ -64,8 +64,8 @@ def test_all_nodes_read_ranges_of_a_large_object_beside_other_input(s3):
     assert all(node["input_bytes"] > len(large) / 8 for node in report["per_node"])
     reads = [span for method, path, span in proxy.requests if method == "GET" and path.endswith("/large")]
     spans = [span[6:].split("-") for span in reads]
-    # Each range is read twice, and the whole once more for its MD5.
-    assert len(large) <= sum(int(last) + 1 - int(first) for first, last in spans) / 3 < 1.1 * len(large)
+    # Each range is read once, and the whole once more for its MD5.
+    assert len(large) <= sum(int(last) + 1 - int(first) for first, last in spans) / 2 < 1.1 * len(large)
 
 
 @pytest.mark.parametrize(

@@ -42,7 +42,7 @@ void* BlockCache::allocate_anew(size_t bytes) {
   constexpr size_t kLargeBytes = 32 << 10;  // more than `resident_bytes` allocates
   constexpr size_t kLeastMarginBytes = 20 << 20;
   const size_t limit = bytes < kLargeBytes ? 0 : limit_bytes_.load(std::memory_order_relaxed);
-  if (limit != 0 && (unchecked_bytes_ += bytes) > limit / 64) {
+  if (limit != 0 && unchecked_bytes_.fetch_add(bytes) + bytes > limit / 64) {
     unchecked_bytes_ = 0;
     const size_t resident = resident_bytes();
     least_resident_bytes_ = std::min<size_t>(least_resident_bytes_, resident);

@@ -53,8 +53,9 @@ TEST(BlockCache, NoTwoThreadsGetTheSameBlock) {
 }
 
 TEST(BlockCache, HolesInTheHeapAreGivenBackNearTheLimit) {
-  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
-    GTEST_SKIP() << "no heap of glibc's";
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "a sanitizer has a heap of its own";
+#endif
   constexpr size_t kBlockBytes = 100 << 10;
   BlockCache cache;
   std::vector<void*> blocks(400);

@@ -39,6 +39,9 @@ class InputFile {
   void stop_by(std::function<void()> check) {
     if (object_) object_->reader.stop_by(std::move(check));
   }
+  void trust_long_ranges(bool trusts) const {
+    if (object_) object_->reader.trust_long_ranges(trusts);
+  }
   // After `check_unchanged`: whether it is an object that was read whole, and had no checksum to compare.
   bool is_unchecked() const { return object_ && object_->reader.is_unchecked(); }
   // Then only a second read shows a change.

@@ -74,6 +74,7 @@ class PieceReader {
     is_packed_ = decoder_ && !piece.is_chunk;
     if (options.take_header) headers_ = headers_at_begin(file_);
     if (options.take_digest) start_digest(piece);
+    file_.file().trust_long_ranges(options.reads_ranges_once && digester_ && is_cut_ && !decoder_);
   }
 
   // How much of the input's stated size has been read, and how much text that was.
@@ -87,6 +88,7 @@ class PieceReader {
       return append_step(buffer);
     } catch (const Error& error) {
       // What seems damaged may only have changed, or have been damaged on its way.
+      file_.file().trust_long_ranges(false);
       if (error.fault() == Fault::kBadInput) file_.file().check_unchanged();
       throw;
     }

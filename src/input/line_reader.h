@@ -67,6 +67,8 @@ struct LineReaderOptions {
   // If set, each piece's digest under the secret comes here once it is read. All must be regular files.
   std::function<void(const PieceDigest&)> take_digest;
   std::string secret;
+  // Long pieces of a plain object get no second read, as the caller checks that their digests add up.
+  bool reads_ranges_once = false;
   // If set, it moves the lines to keep to the start of those read, and returns their size. Siblings call it
   // at the same time.
   std::function<size_t(std::span<char>)> filter;

@@ -69,6 +69,7 @@ struct JobSetting {
   bool disturbed = inherited;       // a fault has had work done again, which no plan allows for
   bool lost_a_node = inherited;
   bool needs_all_keys = false;  // so sifted sources will not do
+  bool doubts_ranges = false;   // of S3 objects, so sources that read them only once will not do
   // Work has failed for want of the lists to remove. Until then it goes on, since the nodes may have them
   // all.
   bool lacks_removals = false;

@@ -55,6 +55,10 @@ void ObjectReader::verify() {
   std::optional<ObjectChecksums> checksums = std::exchange(checksums_, std::nullopt);
   if (checksums && stretches.back().end == object_.bytes && checksums->finish() == Integrity::kSound)
     stretches.pop_back();
+  // A small job may have no bytes left in its bound for a second sort.
+  constexpr uint64_t kLongBytes = 1 << 20;
+  if (trusts_long_ranges_)
+    std::erase_if(stretches, [](const Stretch& one) { return one.end - one.begin > kLongBytes; });
   ObjectChecksums none;
   for (const Stretch& stretch : stretches)
     stretch.end - stretch.begin == object_.bytes ? verify_whole(stretch) : read_again(stretch, none);

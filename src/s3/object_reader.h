@@ -19,6 +19,8 @@ class ObjectReader {
   // and a match settles it. All else is read again: S3 has no checksum of a range, and TLS may end at a
   // proxy.
   void verify();
+  // Then `verify` reads only short ranges again.
+  void trust_long_ranges(bool trusts) { trusts_long_ranges_ = trusts; }
   // Whether `verify` has passed the whole object only because two reads were alike.
   bool is_unchecked() const { return is_unchecked_; }
 
@@ -41,6 +43,7 @@ class ObjectReader {
   std::string head_;                          // its first bytes, until that is known
   bool has_md5_etag_ = false;
   bool is_unchecked_ = false;
+  bool trusts_long_ranges_ = false;
   std::function<void()> check_ = [] {};
   bool accepts_gzip_ = false;
   std::unique_ptr<S3Call> call_;  // gives the bytes from `next_` to `end_`

@@ -6,7 +6,9 @@ namespace prefixsort {
 
 std::string find_damaged_object(const JobFiles& files, const Ids& sources) {
   std::map<uint64_t, pb::ObjectShare> sums;
+  bool rests_on_sums = false;
   for (const uint64_t source : sources) {
+    rests_on_sums |= files.sources.at(source).read_ranges_once();
     for (const auto& [position, share] : files.sources.at(source).object_shares()) {
       pb::ObjectShare& sum = sums[position];
       sum.set_bytes(sum.bytes() + share.bytes());
@@ -16,7 +18,8 @@ std::string find_damaged_object(const JobFiles& files, const Ids& sources) {
   }
   for (const pb::ObjectShare& sum : sums | std::views::values) {
     // Bytes are missing only if an earlier release has sorted some.
-    if (sum.bytes() == sum.whole().bytes() && sum.digest() != sum.whole().digest()) return sum.whole().name();
+    if ((rests_on_sums || sum.bytes() == sum.whole().bytes()) && sum.digest() != sum.whole().digest())
+      return sum.has_whole() ? sum.whole().name() : "an object";
   }
   return {};
 }

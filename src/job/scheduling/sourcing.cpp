@@ -23,6 +23,7 @@ uint64_t price_bytes_of(const pb::SortSplits& order) {
 bool Sourcing::readable(uint64_t source) const {
   const auto found = job_.files.sources.find(source);
   if (found == job_.files.sources.end() || (found->second.has_sifted() && job_.needs_all_keys)) return false;
+  if (found->second.read_ranges_once() && job_.doubts_ranges) return false;
   if (found->second.input().totals().keys() == 0) return true;  // nobody will ever ask for it
   const NodeId origin = origin_of(source);
   return job_.world.up(origin) && (!job_.picker.slow(origin) || !splits_to_replace(origin));
@@ -88,6 +89,7 @@ SourceSet Sourcing::line_up(Ids sources) const {
 
 void Sourcing::adopt(Ids sources) {
   if (const std::string object = find_damaged_object(job_.files, sources); !object.empty()) {
+    if (!std::exchange(job_.doubts_ranges, true)) return look_again();
     job_.failure = fmt::format(
         "{} was damaged on its way from the server: the ranges that the nodes read differ from the whole; "
         "check each node's network and any cache",
@@ -229,6 +231,8 @@ void Sourcing::send_sort(uint64_t source, bool sifts) {
   pb::SortSplits& order = *command.request.mutable_sort_splits() =
       splits_.sort_command(source, sort.splits, sort.stage_splits);
   if (sifts) order.set_sift_by_job(job_.record.base_job());
+  order.set_reads_ranges_once(splits_.shared() && !order.secret().empty() && !sifts && !job_.doubts_ranges &&
+                              !job_.plan);
   if (!sort.is_sequel) return;
   job_.budget.charge(price_bytes_of(order));
   // The stage before waits for this.

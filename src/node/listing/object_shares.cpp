@@ -35,6 +35,7 @@ void note_object_shares(const Listing& files, const pb::SortSplits& command, con
     whole.set_digest(static_cast<uint64_t>(FileDigester(object, command.secret()).finish()));
     if (object.is_unchecked()) ++unchecked;
   }
+  metadata.set_read_ranges_once(command.reads_ranges_once() && !metadata.object_shares().empty());
   metadata.mutable_input()->set_unchecked_objects(unchecked);
 }
 

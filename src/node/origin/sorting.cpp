@@ -147,6 +147,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading;
   reading.max_window_bytes = node.limits.window_bytes;
+  reading.reads_ranges_once = command.reads_ranges_once();
   if (command.skip_cdx_header()) {
     reading.take_header = [&](std::string_view line) {
       summary.set_header_lines(summary.header_lines() + 1);
