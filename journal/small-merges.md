@@ -34,4 +34,6 @@ With 400 writers and that busy disk it was 379 a second.
 An append then waited for about 17 fsyncs in turn: 6 for its chunk, 7 on the holders and 4 in the catalogue. Two would do, one for both holders and one for the commit. The chunk need not be synced at all,
 since its node has the lines, and ids could be reserved ahead. Neither was built.
 
-The leader still looks at every range for each job, at 5 to 10 µs a range. That is 0.06 s for 8,000 ranges, so appends to very large tables are slower than these.
+The leader still looks at every range for each job, at 5 to 10 µs a range. And in a large table nearly every key of a group falls into a range of its own, which needs an attempt and a delta.
+With the same table cut into 8,000 ranges by a patch, 20 writers got 38 posts a second and 1.1 s at the 99th percentile, at a load of about 200. The leader's profile was flat.
+**So 200 a second does not hold for a table of any size.** That needs one delta for all of a holder's ranges, which readers split.
