@@ -41,21 +41,26 @@ def measure(options: argparse.Namespace, work: Path) -> None:
         began, cpu = time.monotonic(), cpu_seconds(pids)
         with ThreadPoolExecutor(writers) as pool:
             futures = [
-                pool.submit(write, addresses[at % len(pids)], token, fresh, f"{turn} {at}", began + options.seconds)
+                pool.submit(
+                    write, addresses[at % len(pids)], token, fresh, f"{turn} {at}", began + options.seconds
+                )
                 for at in range(writers)
             ]
         posts = sorted(post for future in futures for post in future.result())
         seconds, cpu = time.monotonic() - began, cpu_seconds(pids) - cpu
         pages = max(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids)
         print(
-            f"{writers} writers: {len(posts) / seconds:.0f} posts a second, median {posts[len(posts) // 2][0]:.3f} s,"
+            f"{writers} writers: {len(posts) / seconds:.0f} posts a second,"
+            f" median {posts[len(posts) // 2][0]:.3f} s,"
             f" 99th percentile {posts[len(posts) * 99 // 100][0]:.3f} s; {cpu / seconds:.1f} cores busy,"
             f" {len(list(file.parent.glob('n*/**/*')))} files, the largest node has {pages >> 8} MiB",
             flush=True,
         )
         with given.open("ab") as out:
             out.writelines(body for _, body in posts)
-    due, found = (add_up(summarize([one])) for one in (["cat", given], [binary, "cat", "t", "--cluster", file]))
+    due, found = (
+        add_up(summarize([one])) for one in (["cat", given], [binary, "cat", "t", "--cluster", file])
+    )
     if due != found:
         raise BenchError(f"the table has {found}, not {due}")
 

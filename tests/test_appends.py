@@ -44,7 +44,9 @@ def test_a_request_id_acts_once(shared_cluster, table, lines):
 def test_posts_that_wait_together_are_each_added_once_and_seen_at_once(shared_cluster, table):
     def post(number):
         line = b"%03d\n" % (number // 2)
-        Api(shared_cluster, number % 4).call("POST", f"/v1/tables/{table}/append?request_id={number // 2}", line)
+        Api(shared_cluster, number % 4).call(
+            "POST", f"/v1/tables/{table}/append?request_id={number // 2}", line
+        )
         assert Api(shared_cluster, number % 3).get(f"/v1/tables/{table}/keys?prefix={number // 2:03}") == line
 
     with ThreadPoolExecutor(16) as pool:

@@ -1,5 +1,6 @@
 """OutbackCDX's protocol, as its clients speak it."""
 
+import base64
 import json
 from urllib.parse import quote_plus, urlencode
 from xml.etree import ElementTree
@@ -12,7 +13,7 @@ POSTED = f""" CDX N b a m s k r M S V g\r
 - 20050614070159 http://www.example.org/ text/html 200 sha1:{DIGEST} - - 900 337023 a.warc.gz\r
 - 2009 http://example.org/ warc/revisit - {DIGEST} - 17 b.warc.gz
 wrong 20200101000000 {{"url": "https://example.org/", "mime": "text/html", "status": "404", \
-"digest": "{'C' * 32}", "length": "5", "offset": "6", "filename": "c.warc.gz", "charset": "UTF-8"}}
+"digest": "{"C" * 32}", "length": "5", "offset": "6", "filename": "c.warc.gz", "charset": "UTF-8"}}
 - 20210101000000 {{"url": "http://example.org/a&b<", "method": "POST", "requestBody": "x=1", \
 "offset": "7", "filename": "d.warc.gz"}}
 """
@@ -45,12 +46,20 @@ def collection(shared_cluster, tmp_path):
 def test_the_server_makes_the_keys_and_stores_a_repeated_line_once(collection):
     assert collection.post(POSTED + POSTED) == b"Added 8 records\n"
     assert collection.query(url="http://example.org").splitlines() == [
-        f"org,example)/ 20050614070159 http://www.example.org/ text/html 200 {DIGEST} - - 900 337023 a.warc.gz",
+        f"org,example)/ 20050614070159 http://www.example.org/ text/html 200 {DIGEST}"
+        " - - 900 337023 a.warc.gz",
         f"org,example)/ 20090000000000 http://example.org/ warc/revisit 0 {DIGEST} - - - 17 b.warc.gz",
         f"org,example)/ 20200101000000 https://example.org/ text/html 404 {'C' * 32} - - 5 6 c.warc.gz",
     ]
     assert collection.years("http://example.org/a&b<", method="POST", requestBody="x=1") == [2021]
     assert collection.years("http://example.org/a&b<") == []
+
+
+def test_a_post_may_have_its_token_as_a_password_unless_a_browser_sends_it(collection):
+    password = {"Authorization": "Basic " + base64.b64encode(f":{collection.api.token}".encode()).decode()}
+    collection.api.call("POST", collection.path, POSTED, password)
+    collection.api.call("POST", collection.path, POSTED, password | {"Origin": "null"}, status=401)
+    assert collection.api.get(collection.path, headers=password) == b"About 4 records\n"
 
 
 def test_a_bad_line_refuses_the_post_unless_it_may_be_skipped(collection):
@@ -64,7 +73,9 @@ def test_a_bad_line_refuses_the_post_unless_it_may_be_skipped(collection):
 
 def test_queries_have_outbacks_meanings(collection):
     assert collection.years(sort="closest", closest="2019") == [2020, 2009, 2005]
-    assert collection.years(sort="closest", closest="") == collection.years(closest="2019") == [2005, 2009, 2020]
+    assert (
+        collection.years(sort="closest", closest="") == collection.years(closest="2019") == [2005, 2009, 2020]
+    )
     assert collection.years(sort="REVERSE", limit=1, to=2010, filter=r"!mimetype:warc\/revisit") == [2005]
     assert collection.years(filter="mime:html") == []
     assert collection.years(filter=["~mime:html", "~!original:www."]) == [2020]
@@ -91,10 +102,14 @@ def test_each_output_format(collection):
 
 def test_the_xml_query(collection):
     def ask(kind, url, more="", **parameters):
-        return ElementTree.fromstring(collection.query(q=f"type:{kind} url:{quote_plus(url)}{more}", **parameters))
+        return ElementTree.fromstring(
+            collection.query(q=f"type:{kind} url:{quote_plus(url)}{more}", **parameters)
+        )
 
     results = ask("urlquery", "http://example.org/", " date:20100101000000").findall("results/result")
-    assert [(one.findtext("file"), one.findtext("compressedoffset"), one.findtext("closest")) for one in results] == [
+    assert [
+        (one.findtext("file"), one.findtext("compressedoffset"), one.findtext("closest")) for one in results
+    ] == [
         ("a.warc.gz", "337023", None),
         ("b.warc.gz", "17", "true"),
         ("c.warc.gz", "6", None),
@@ -102,7 +117,9 @@ def test_the_xml_query(collection):
     page = ask("urlquery", "example.org", count=2, start_page=2)
     assert [page.findtext(f"request/{name}") for name in ("numreturned", "numresults")] == ["1", "3"]
     urls = ask("prefixquery", "http://example.org/").findall("results/result")
-    assert [[one.findtext(name) for name in ("originalurl", "numcaptures", "numversions")] for one in urls] == [
+    assert [
+        [one.findtext(name) for name in ("originalurl", "numcaptures", "numversions")] for one in urls
+    ] == [
         ["https://example.org/", "3", "2"],
         ["http://example.org/a&b<", "1", "1"],
     ]

@@ -50,8 +50,9 @@ std::string RequestHead::token() const {
   const std::string scheme = words.size() == 2 ? lower_case(words[0]) : "";
   if (scheme == "bearer") return std::string(words[1]);
   // pywb can send a token only as a password, and OpenWayback only as a cookie. Browsers add those to
-  // requests that other sites make, so they must not change anything.
-  if (!is_read()) return "";
+  // requests that other sites make, so they must not change anything. But OutbackCDX's writers have only an
+  // address to put one in, and a browser's POST always names its origin.
+  if (!is_read() && (!target.starts_with("/outback/") || field("origin"))) return "";
   if (scheme == "basic") return password_of(words[1]);
   const std::string cookies = field("cookie").value_or("");
   for (const std::string_view cookie : split(cookies, ';')) {

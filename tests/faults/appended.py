@@ -113,5 +113,11 @@ def under(fault: faults.Fault) -> Scenario:
     return play
 
 
-FAULTS = (faults.kill_node, faults.pause_machine, faults.cut_off, faults.power_loss, faults.power_loss_everywhere)
+FAULTS = (
+    faults.kill_node,
+    faults.pause_machine,
+    faults.cut_off,
+    faults.power_loss,
+    faults.power_loss_everywhere,
+)
 CASES: dict[str, Scenario] = {f"append_{fault.__name__}": under(fault) for fault in FAULTS}

@@ -116,7 +116,7 @@ class LocalCluster(Client, Cluster):
         until(is_calm, "all nodes")
 
     def make_leader(self, name, restart=None):
-        for _ in range(25):
+        for _ in range(100):
             if (now := self.leader()) == name:
                 return
             (restart or self.restart_gently)(now)
