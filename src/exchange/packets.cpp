@@ -87,42 +87,23 @@ void PacketWriter::add_rest_with_tail(Padded key, size_t known) {
   tail_weight_ = tails_->size() * 1000 / kWantedThousandths;
 }
 
-std::string PacketWriter::packed(std::string packet, Codec codec) const {
-  append_packed(flags_.view(), codec, packet);
-  append_packed(numbers_.view(), codec, packet);
-  // A model works in many times its text's size, and each thread keeps that room.
-  const bool swollen = texts_.size() > packet_bytes_ + (64 << 10);
-  if (!texts_.empty()) pack(texts_.view(), codec, packet, swollen ? nullptr : words_of(model_));
-  return packet;
-}
-
-std::string PacketWriter::packed_to_pay(const std::string& start) const {
-  constexpr size_t kHeaderBytes = 64;
-  const auto is_paid = [&](size_t bytes) {
-    return is_paid_(flushed_cost_bytes_ + call_cost_bytes(start.size() + bytes + kHeaderBytes));
-  };
-  const size_t plain_bytes = open_bytes() - tail_weight_;
-  if (is_paid(plain_bytes)) return packed(start, Codec::kNone);
-  // Huffman codes seldom take more than three eighths off a text.
-  if (is_paid(plain_bytes * 5 / 8)) {
-    std::string packet = packed(start, Codec::kLight);
-    if (is_paid(packet.size())) return packet;
-  }
-  return packed(start, Codec::kQuick);
-}
-
 void PacketWriter::flush() {
   const bool has_tails = tails_ && tails_->count() > 0;
-  std::string start;
-  append_varint(start, (2 * records_) + (has_tails ? 1 : 0));
+  std::string packet;
+  append_varint(packet, (2 * records_) + (has_tails ? 1 : 0));
   if (has_tails) {
-    append_varint(start, tails_->count());
+    append_varint(packet, tails_->count());
     std::string column;
     tails_->finish(column);
-    append_varint(start, column.size());
-    start += column;
+    append_varint(packet, column.size());
+    packet += column;
   }
-  add_pieces(is_paid_ ? packed_to_pay(start) : packed(std::move(start), codec_));
+  append_packed(flags_.view(), codec_, packet);
+  append_packed(numbers_.view(), codec_, packet);
+  // A model works in many times its text's size, and each thread keeps that room.
+  const bool swollen = texts_.size() > packet_bytes_ + (64 << 10);
+  if (!texts_.empty()) pack(texts_.view(), codec_, packet, swollen ? nullptr : words_of(model_));
+  add_pieces(packet);
   flags_.clear();
   numbers_.clear();
   texts_.clear();

@@ -33,9 +33,6 @@ class PacketWriter {
   // A packet holds `packet_bytes` before packing, or more of a text that its model packs very well.
   PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const KeyModel* model);
 
-  // Where CPU is dearer than bytes: each packet gets the lightest codec with which the cost so far is paid.
-  void pack_only_to_pay(std::function<bool(uint64_t)> is_paid) { is_paid_ = std::move(is_paid); }
-
   [[gnu::always_inline]] void add_number(uint64_t number) { numbers_.add_varint(number); }
   template <typename Text>
   [[gnu::always_inline]] void add_text(const Text& text) {
@@ -67,8 +64,6 @@ class PacketWriter {
     return computed(texts_.size()) + computed(numbers_.size()) + computed(flags_.size()) + tail_weight_;
   }
   void add_rest_with_tail(Padded key, size_t known);
-  std::string packed(std::string packet, Codec codec) const;
-  std::string packed_to_pay(const std::string& start) const;
   void flush();
   void add_pieces(std::string_view packet);
 
@@ -78,7 +73,6 @@ class PacketWriter {
 
   Codec codec_;
   const KeyModel* model_;
-  std::function<bool(uint64_t)> is_paid_;
   ByteBuffer flags_;
   ByteBuffer numbers_;
   ByteBuffer texts_;

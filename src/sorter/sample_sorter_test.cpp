@@ -79,7 +79,8 @@ class SampleSorterTest : public testing::Test {
       uint64_t ordinal = bucket.first_ordinal;
       for (const KeyRef& key : bucket.keys) {
         ASSERT_TRUE(std::string_view(bucket.text + key.offset, key.length) == entries.at(at).key);
-        if ((ordinal += bucket.copies) == ordinals[at + 1]) ++at, ++found;
+        ordinal += bucket.copies;
+        if (ordinal == ordinals[at + 1]) ++at, ++found;
       }
     });
     EXPECT_EQ(found, entries.size());

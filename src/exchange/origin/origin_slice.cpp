@@ -94,11 +94,10 @@ PacketWriter OriginSlice::start_reply() {
 // What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
 bool OriginSlice::try_whole_keys(SliceCursor cursor, std::string_view before, bool is_paid,
                                  const Preface& preface) {
+  if (!is_paid) packing_.codec = Codec::kSmall;  // or they would seldom be paid for
   PacketWriter out = start_reply();
   if (preface) preface(out);
   SliceBudget slice_budget;
-  if (packing_.codec == Codec::kNone && !is_paid)
-    out.pack_only_to_pay([&](uint64_t cost_bytes) { return slice_budget.covers(cost_bytes); });
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, before) : 0; more;) {
     const Entry entry = cursor.entry();
