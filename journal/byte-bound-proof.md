@@ -25,9 +25,13 @@ packet, so count raw bytes, and 0.9% more for the call that each 16 KiB needs.
 | First head | b + 2 bytes | b + 4⅛ − l | d ≥ b | 3/2 b |
 | A tie at h bytes | 2 + h/4 more | 4¼ + h/4, with the ask | d ≥ h + 1 | 15/8 of the newly proven bytes |
 | A whole key, in place of both | All of it | What it packs to | d ≥ b | 15/8 b |
+| A CDX line's stored head of h bytes, in place of the first | All of it | What it packs to | d ≥ b | 15/8 b, but at most 3/2 h − 4 |
 
 An origin sends more than the least, to end at a word or to save a round, only while the slice has earned more than it has
 spent. It sends whole keys only if the slice's earnings cover them all. The code is `src/exchange/slice_budget.h`.
+
+Stored heads go only if the slice's earnings cover them too. Their cap leaves, of the 15/8 (h + 1) that a tie proves, 5 + 3/8 h for that tie and its framing. Two of one
+slice may be equal. Both then grow to b at their first tie, which costs a byte for each that earns 15/8.
 
 So only the least can overspend. The first tie proves at least 3 more bytes, and each later one the whole step before it.
 From h = 12 on that earns more than the next step costs. Before that, the key has the 3/8 b that its first head did not earn.
