@@ -35,9 +35,7 @@ bool Splits::has_stages() const {
   uint64_t megabytes = chunks_bytes_ >> 20;
   for (const pb::FileListing& files : job_.input.listings())
     megabytes = std::max(megabytes, files.megabytes());
-  // A later night's runs are not saved.
-  const bool is_long =
-      job_.record.base_job() == 0 && megabytes >= kLeastMegabytes * (local() ? 1 : job_.record.nodes());
+  const bool is_long = megabytes >= kLeastMegabytes * (local() ? 1 : job_.record.nodes());
   if (!job_.input.listings().empty()) has_stages_ = is_long;
   return is_long;
 }

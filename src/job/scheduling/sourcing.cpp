@@ -217,8 +217,8 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
         source_id(job_.epoch, generation_ * (splits_.has_stages() ? kMostStages : 1), node);
     Sort& sort = sorts_[source] = {.splits = std::move(splits), .started_ms = job_.now_ms()};
     for (const uint64_t split : sort.splits) sort.weight += static_cast<double>(splits_.weight(split));
-    // After the plan, each further source would cost a slice of every range.
-    if (splits_.has_stages() && (!job_.plan || !job_.crashed.empty()))
+    // A later night's runs are not saved. After the plan, each further source costs a slice of every range.
+    if (splits_.has_stages() && !job_.base && (!job_.plan || !job_.crashed.empty()))
       sort.stage_splits = (sort.splits.size() + kMostStages - 1) / kMostStages;
     send_sort(source, sifts);
   }
