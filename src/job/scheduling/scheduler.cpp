@@ -346,7 +346,9 @@ NodeId Scheduler::choose_recovery_target(uint32_t number, NodeId owner) {
   const uint64_t local = std::ranges::count(sources, job_.world.machine(owner), [&](uint64_t source) {
     return job_.world.machine(origin_of(source));
   });
-  if (local == 0) return job_.picker.recovery_target(owner);
+  if (local == 0)
+    return job_.picker.recovery_target(owner,
+                                       [&](NodeId node) { return health_.is_strained(node) ? 1.0 : 0.0; });
   const NodeId target =
       job_.picker.recovery_target(owner, [&](NodeId node) { return static_cast<double>(received_[node]); });
   const uint64_t weight = ranges_[number].weight * local / sources.size();
