@@ -4,6 +4,7 @@ control, nothing moves."""
 
 import subprocess
 import time
+from typing import Any
 
 from cases.rig.basics import need_program
 from cases.rig.local import LocalCluster
@@ -17,7 +18,7 @@ def show(control):
     c.must("view", "create", "v", "a", "b")
     calls = "sendto,sendmsg"
     slowly = ["strace", "-f", "-o/dev/null", f"-etrace={calls}", f"-einject={calls}:delay_enter=600000"]
-    readers = []
+    readers: list[Any] = []
     while not readers or readers[0].poll() is None:
         readers.append(subprocess.Popen([*slowly, *c.argv("cat", "v")], stdout=subprocess.PIPE))
         time.sleep(0.5)
