@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "base/log.h"
 
@@ -164,6 +165,21 @@ void DirectWriter::finish() {
   await_write();
   set_direct(file_, false);
   file_.write_at(offset_, {filling_.get(), filled_bytes_});
+}
+
+std::string_view read_directly(const File& direct, const File& cached, uint64_t offset, size_t size,
+                               std::string& room) {
+  room.resize(std::max(room.size(), size + (3 * kAlignment)));
+  char* const start = room.data() + (-reinterpret_cast<uintptr_t>(room.data()) % kAlignment);
+  const size_t lead_bytes = offset % kAlignment;
+  const auto read = [&] {
+    const DiskCall call(cached.path());
+    return ::pread(direct.descriptor(), start, round_up(lead_bytes + size),
+                   static_cast<off_t>(offset - lead_bytes));
+  };
+  if (!direct.is_open() || std::cmp_less(read(), lead_bytes + size))
+    cached.read_at(offset, start + lead_bytes, size);
+  return {start + lead_bytes, size};
 }
 
 File DirectWindow::reopen(const File& file) {

@@ -70,6 +70,10 @@ class DirectWriter {
   Workers writer_{1};
 };
 
+// Returns these bytes, which it reads into `room`. It uses `cached` if `direct` is closed or fails.
+std::string_view read_directly(const File& direct, const File& cached, uint64_t offset, size_t size,
+                               std::string& room);
+
 // Reads the bytes in [begin, end) of a file in ascending order, a window at a time.
 class DirectWindow {
  public:

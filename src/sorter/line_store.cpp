@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/direct_io.h"
 #include "format/fixed_record.h"
 
 namespace prefixsort {
@@ -87,16 +88,14 @@ void SpillFile::finish() {
   medium_.reset();
   // What follows a piece is another bucket's.
   ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  if (options_.bypass_cache && is_on_block_device(file_.descriptor())) direct_ = DirectWindow::reopen(file_);
 }
 
-void SpillFile::read(SpilledLines::Link link, std::string& piece) const {
-  piece.resize(link.bytes);
-  file_.read_at(link.offset, piece.data(), piece.size());
-  if (options_.bypass_cache)  // so that the next read gets these pages
-    ::posix_fadvise(file_.descriptor(), static_cast<off_t>(link.offset), static_cast<off_t>(link.bytes),
-                    POSIX_FADV_DONTNEED);
+std::string_view SpillFile::read(SpilledLines::Link link, std::string& room) const {
+  const std::string_view piece = read_directly(direct_, file_, link.offset, link.bytes, room);
   if (checksum(piece) != link.checksum)
     fail(Fault::kDisk, "a scratch file in {} does not hold what was written to it", options_.folder.string());
+  return piece;
 }
 
 bool StoredLineReader::advance() {
@@ -110,8 +109,7 @@ bool StoredLineReader::advance() {
   while (packed_.empty()) {
     if (lines_.spilled.empty()) return false;
     SpilledLines& spilled = lines_.spilled.back();
-    spilled.file->read(spilled.first, piece_);
-    ByteReader fields(piece_);
+    ByteReader fields(spilled.file->read(spilled.first, piece_));
     spilled.first = take_record<SpilledLines::Link>(fields);
     packed_ = fields.rest();
     if (spilled.first.bytes == 0) lines_.spilled.pop_back();

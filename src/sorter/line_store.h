@@ -69,13 +69,14 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
   // Moves the lines in front of `spilled`, which is empty or in this file.
   void add(HeldLines lines, PagePool& pool, SpilledLines& spilled);
   void finish();
-  void read(SpilledLines::Link link, std::string& piece) const;
+  std::string_view read(SpilledLines::Link link, std::string& room) const;
 
  private:
   const Options options_;
   std::mutex mutex_;
   std::unique_ptr<Medium> medium_;  // from the first piece until `finish`
   File file_;                       // after that
+  File direct_;                     // the same, if it bypasses the cache
   uint64_t size_ = 0;
 };
 
