@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times look-ups on one-core nodes, with uneven traffic and 30% misses, and checks every answer.
 
-INPUT is a folder of CDXJ files, as from `prefixsort gen cdx --bytes 600M --shards 4 -o INPUT`.
+INPUT is a folder of CDXJ files, as from `prefixsort gen captures --bytes 600M --shards 4 -o INPUT`.
 Run it as `python3 -m bench.lookup_bench`, after building `lookup_load`.
 """
 
@@ -15,6 +15,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -29,10 +30,19 @@ from bench.rig.workload import Workload
 LOAD = PROGRAM.with_name("lookup_load")
 
 
+@contextlib.contextmanager
+def paused(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
 class Bench:
     """Each method that is listed in CASES is one. They run in that order, on one table."""
 
-    CASES = ("plain", "cat", "cold", "leader", "night", "flood", "deltas", "takedowns")
+    CASES = ("plain", "cat", "cold", "leader", "night", "flood", "deltas", "takedowns", "down")
 
     def __init__(self, options: argparse.Namespace, product: Product) -> None:
         self.options, self.product = options, product
@@ -98,14 +108,11 @@ class Bench:
         with ThreadPoolExecutor() as pool:
             loading = pool.submit(self.load, "the leader is paused", name, rate=1000, seconds=15)
             time.sleep(5)
-            os.kill(pid, signal.SIGSTOP)
-            try:
+            with paused(pid):
                 loading.result()
-            finally:
-                os.kill(pid, signal.SIGCONT)
         wait_until(self.product.is_ready, "the old leader to return")
 
-    def beside_nights(self, title: str, **settings: object) -> None:
+    def beside_nights(self, title: str, without: str = "", **settings: object) -> None:
         def night() -> float:
             seconds = self.submit("u")
             run(self.product.command("rm", "u"))
@@ -113,7 +120,7 @@ class Bench:
 
         alone, beside = [night() for _ in range(3)], []
         with ThreadPoolExecutor() as pool:
-            loading = pool.submit(self.load, title, "", seconds=3 + 1.5 * sum(alone), **settings)
+            loading = pool.submit(self.load, title, without, seconds=3 + 1.5 * sum(alone), **settings)
             time.sleep(4)  # while it reads the lines, and connects
             while not loading.done():
                 beside.append(night())
@@ -126,6 +133,14 @@ class Bench:
 
     def flood(self) -> None:
         self.beside_nights("a flood during nights", clients=32 * len(self.nodes))
+
+    def down(self) -> None:
+        """A node that is paused refuses nothing, so it is the harder case."""
+        leader = self.product.ask("cluster", "status", "--json")["leader"]
+        node = [node for node in self.nodes if node["name"] != leader][-1]
+        with paused(node["pid"]):
+            time.sleep(10)
+            self.beside_nights("during nights, with a node down", node["name"], rate=1000, clients=128)
 
     def change_visible(self, added: list[bytes], hidden: set[bytes]) -> None:
         lines = self.visible.read_bytes().splitlines(keepends=True) + added

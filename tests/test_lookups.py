@@ -44,7 +44,8 @@ def test_reads_need_neither_etcd_nor_a_leader(tmp_path):
         (tmp_path / "hidden").write_bytes(b"".join(keys[-1000:]))
         cluster.run("takedown", "add", "t", "--keys", tmp_path / "hidden")
         leader = cluster.leader()
-        cluster.kill(leader, *(f"etcd-{one['machine']}" for one in json.loads(cluster.file.read_text())["etcd"]))
+        members = json.loads(cluster.file.read_text())["etcd"]
+        cluster.kill(leader, *(f"etcd-{member['machine']}" for member in members))
         expect_everywhere(cluster, keys[:-1000], [node for node in range(4) if f"n{node}" != leader])
         assert cluster.run("cat", "t").stdout == b"".join(keys[:-1000])
 

@@ -156,7 +156,8 @@ std::shared_ptr<const ViewCache::Ranges> ViewCache::group(const pb::TableView& o
   lock.lock();
   slot->value = ranges;
   groups_bytes_ += ranges->bytes;
-  for (int64_t unused_ms = kUnusedMs; groups_bytes_ > host_.view_bytes / 2 && unused_ms > 0;)
+  const uint64_t room_bytes = host_.view_bytes - std::min(tables_bytes(), host_.view_bytes / 2);
+  for (int64_t unused_ms = kUnusedMs; groups_bytes_ > room_bytes && unused_ms > 0;)
     drop_groups(unused_ms /= 2);
   return ranges;
 }

@@ -45,7 +45,8 @@ struct Limits {
     replies_bytes = cluster.memory_bytes / 16;
     lets_ranges_wait = most_open_ranges(cluster.memory_bytes) > ranges_at_once;
     may_bypass_cache = sort_bytes / threads >= 64 << 20;
-    view_bytes = open_segment_bytes = spill_bytes / 8;
+    view_bytes = spill_bytes / 4;
+    open_segment_bytes = spill_bytes * 3 / 8;
     lookup_threads = static_cast<unsigned>(std::clamp<uint64_t>(cluster.memory_bytes >> 26, 1, 32));
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
