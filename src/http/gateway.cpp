@@ -167,21 +167,29 @@ Gateway::Threads Gateway::take_upload_threads() {
   return {std::max<size_t>(2, right ? most_upload_threads_ : 0), std::move(right)};
 }
 
+// Whether the queue is long, and would take over half a second at the pace that it has had.
+bool Gateway::Quota::is_hopeless() const {
+  constexpr int64_t kLongQueue = 64;
+  constexpr int64_t kLongWaitMs = 500;
+  if (std::ssize(waiters_) < kLongQueue) return false;
+  const int64_t waited_ms = steady_ms() - waiters_.front().came_ms;
+  return 2 * waited_ms > kLongWaitMs &&
+         std::ssize(waiters_) * waited_ms > (taken_ - waiters_.front().taken_before) * kLongWaitMs;
+}
+
 Gateway::Slot Gateway::Quota::take(std::chrono::seconds patience, std::string_view rivals) {
   std::unique_lock lock(mutex_);
-  // A long queue that lasts is no burst, so it takes no more.
-  constexpr size_t kLongQueue = 64;
-  constexpr int64_t kBurstMs = 250;
-  if (free_ == 0 && (came_ms_.size() < kLongQueue || steady_ms() - came_ms_.front() < kBurstMs)) {
-    const auto place = came_ms_.insert(came_ms_.end(), steady_ms());
+  if (free_ == 0 && !is_hopeless()) {
+    const auto place = waiters_.insert(waiters_.end(), {steady_ms(), taken_});
     freed_.wait_for(lock, patience, [this] { return free_ > 0; });
-    came_ms_.erase(place);
+    waiters_.erase(place);
   }
   if (free_ == 0) {
     throw HttpError(503,
                     fmt::format("this node is busy with other {}; try again, or ask another node", rivals));
   }
   --free_;
+  ++taken_;
   lock.unlock();
   return {this, [](Quota* quota) {
             const std::lock_guard lock(quota->mutex_);

@@ -65,10 +65,17 @@ class Gateway {
     Slot take(std::chrono::seconds patience, std::string_view rivals);
 
    private:
+    struct Waiter {
+      int64_t came_ms;
+      int64_t taken_before;
+    };
+    bool is_hopeless() const;
+
     std::mutex mutex_;
     std::condition_variable freed_;
     size_t free_;
-    std::list<int64_t> came_ms_;  // of those that wait
+    int64_t taken_ = 0;  // in all
+    std::list<Waiter> waiters_;
   };
 
   const HostNode host_;

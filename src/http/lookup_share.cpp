@@ -8,7 +8,7 @@ namespace prefixsort {
 bool LookupShare::is_limited(int64_t now_us) {
   constexpr int64_t kGaugeEveryUs = 100'000;
   // What this node does as a holder for others comes on top, and is about half as much.
-  constexpr double kLeastShare = 0.2;
+  constexpr double kLeastShare = 0.25;
   const std::lock_guard lock(mutex_);
   if (now_us - gauged_us_ < kGaugeEveryUs) return share_ < 1;
   const bool is_steady = now_us - std::exchange(gauged_us_, now_us) < 10 * kGaugeEveryUs;
@@ -20,7 +20,7 @@ bool LookupShare::is_limited(int64_t now_us) {
 }
 
 std::optional<int64_t> LookupShare::admit(int64_t cpu_us, int64_t now_us) {
-  constexpr int64_t kBurstUs = 50'000;
+  constexpr int64_t kBurstUs = 500'000;  // enough for the handshakes of a client that opens more connections
   const std::lock_guard lock(mutex_);
   const int64_t wait_us = std::max(paid_until_us_ - now_us, -kBurstUs);
   if (wait_us > kLongestWaitUs) return std::nullopt;

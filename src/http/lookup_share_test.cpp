@@ -17,7 +17,7 @@ double share_of_flood(bool has_job, double idle_share) {
 }
 
 TEST(LookupShare, SlowsAFloodOnlyWhileAJobLacksCores) {
-  EXPECT_NEAR(share_of_flood(true, 0), 0.22, 0.03);
+  EXPECT_NEAR(share_of_flood(true, 0), 0.27, 0.03);
   EXPECT_EQ(share_of_flood(false, 0), 1);
   EXPECT_EQ(share_of_flood(true, 0.5), 1);
 }
@@ -26,7 +26,7 @@ TEST(LookupShare, RefusesRatherThanQueue) {
   LookupShare share(1, {});
   int admitted = 0;
   while (share.admit(1000, 1'000'000)) ++admitted;
-  EXPECT_NEAR(admitted, 300, 2);
+  EXPECT_NEAR(admitted, 750, 2);
 }
 
 }  // namespace
