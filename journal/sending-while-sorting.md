@@ -37,10 +37,26 @@ The more they differ, the more the order is shuffled.
 | CDX lines on 16 nodes: plan at 1.82 s, 26.5 s of CPU, 1.04 N of disk | Buckets prove a third of the credit, which paid for too few ranges. The leader had all sorts finish without a plan | An origin sorts copies of buckets until it has proven enough for 16 ranges a node: 1.19 s, 17.7 s, 0.19 N |
 | A node paused while reading made all others sort without a model | Its splits were queued behind sorts that waited for the plan, which needed those splits | They are sorted beside, in an eighth of the memory. Nodes under 166 MiB still give up the plan, but at once |
 | One node received 2.5 times the mean of padded keys | Samples taken as keys pass no longer knew how well their blocks packed | The sampler packs a few neighbours at a time, and discounts them |
-| On nodes of 64 MiB, a range of 3.4 times the mean | 3,000 random lines for 774 ranges | At most one range for twelve samples: 2.5 times. The sample has since grown too |
+| On nodes of 64 MiB, a range of 3.4 times the mean | 3,000 random lines for 774 ranges | A larger sample, and at most one range for six of its keys: 1.9 times, and 2.6 for 6 GiB on one node. With twelve, later nights split nearly every range |
 
 The wait for the plan still has a limit, since two jobs' sorts could wait behind each other: twice the time to read and to notice a lost node.
 Training has none. It goes to another origin if its node is lost or its disk hangs. A sample with sources missing is taken again, if the budget would not miss its price.
+
+## On 256 machines
+
+The build with the low priority ran on 256 real machines, with 3 GB each. It took **111 s, where 0.7.0 had taken 77** on others.
+
+| Second | |
+|---|---|
+| 2.4 | All files are listed, over new connections |
+| 11 | The median node has read its input, in 8.7 s. The first half of that is mostly the kernel's time, probably for fresh pages |
+| 20 | So has the slowest, whose host took 40% of its core |
+| 21 | The plan is out |
+| 41 | A usual node has sorted |
+| 105 | The slowest has. It had merged 26 ranges meanwhile, and held up all others for 49 s |
+
+Besides the pause, an origin now reports how long calls wait for its sort. If that is far longer than elsewhere, it gets no ranges or recovery files.
+Planning without the slowest reader would gain nothing, as its own link needs all of the link time afterwards. Nor was sorting during the wait built: the nodes that wait longest have cores to spare later.
 
 ## Full links
 
@@ -68,7 +84,7 @@ against 6.4 s of link time. So this design ends near 1.3 times link time, and **
 
 Only sending during the read would go further. Keys of separate sources are sparser, and each halving cost 4.6% of the bytes, from four origins to eight.
 A first stage of a quarter of the input would cost 3.7%, or 0.27 s, and hide 0.75 s. It needs a plan from a quarter of the keys, a way back if that proves uneven, and a place in the byte budget for
-slices that no attempt has asked for. It would pay most where reading is slow, so time `input_read` in the logs of real machines first.
+slices that no attempt has asked for. On the 256 machines it would hide about 13 s for 2, so it is the next thing to try.
 
 ## Stages
 

@@ -177,7 +177,7 @@ pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizi
                    const KeyList& sample) {
   const uint64_t all_bytes = bytes_for_ranges(source_set, cluster, sizing);
   // An open source's sample is of random lines. With fewer, some range would get three times its share.
-  constexpr uint64_t kLeastSamplesPerRange = 12;
+  constexpr uint64_t kLeastSamplesPerRange = 6;
   const uint64_t most =
       source_set.is_open ? std::max(sample.size() / kLeastSamplesPerRange, cluster.nodes) : UINT64_MAX;
   for (uint64_t wanted = std::min(sizing.ranges, most);;) {
