@@ -26,7 +26,7 @@ def run_night(product: Product, what: str, inputs: Path) -> None:
     in_all, written = counters(product)[1] - before[1], io_bytes(product, "write_bytes") - written
     print(f"  {what}: {seconds:.1f} s, {cpu:.1f} s of CPU and {read:.0f} MB read to commit;", end=" ")
     print(f"{in_all:.1f} s of CPU and {written / 1e6:.0f} MB written in all.", end=" ")
-    print(report["hashes_unused"], flush=True)
+    print(f"{report['parts']} parts.", report["hashes_unused"], flush=True)
 
 
 def measure(binary: Path, size: int, inputs: Path, work: Path) -> None:

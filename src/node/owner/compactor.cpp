@@ -115,13 +115,10 @@ bool Compactor::pass() {
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
   std::ranges::sort(plan, {}, &Compaction::flattens);
   const int64_t stale_ms = steady_ms() + std::max<int64_t>(1000, 20 * (steady_ms() - began_ms));
-  // A node that takes appends is never idle.
-  constexpr unsigned kMostPassesPutOff = 3;
-  const bool merges_wait = passes_put_off_ < kMostPassesPutOff;
-  bool put_off = false;
+  const bool merges_wait = !std::exchange(has_put_off_, false);  // a node that takes appends is never idle
   for (const Compaction& one : plan) {
     if ((one.flattens ? !one.is_urgent : merges_wait) && node_.tasks.count() > 0) {
-      put_off = true;
+      has_put_off_ = true;
       continue;
     }
     const auto work = [&] {
@@ -129,8 +126,7 @@ bool Compactor::pass() {
     };
     if (attempt(work) && steady_ms() > stale_ms) return true;
   }
-  passes_put_off_ = put_off ? passes_put_off_ + 1 : 0;
-  if (!put_off) seen_version_ = version;
+  if (!has_put_off_) seen_version_ = version;
   return false;
 }
 
