@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "delta/bundle.h"
 #include "delta/delta_writer.h"
 #include "delta/merge_deltas.h"
 #include "delta/segment_seeker.h"
@@ -128,7 +129,9 @@ Target damaged_file(const Keys& sample) {
   Target target{.run = [keys, model](std::string_view input) {
     new_file("damaged").write_at(0, input);
     succeeds([&] {
-      const KeyFile file(File::open("damaged"));
+      std::unique_ptr<Medium> medium = medium_of(File::open("damaged"));
+      succeeds([&] { medium = open_member(File::open("damaged"), 2); });
+      const KeyFile file(std::move(medium));
       if (!file.is_indexed()) return;
       succeeds([&] { file.check(); });
       KeyFileCursor cursor(file);
@@ -144,6 +147,8 @@ Target damaged_file(const Keys& sample) {
     for (const bool tiny : {false, true})
       target.seeds.push_back(read_file(write_keys(keys, each, {.tiny = tiny}).path()));
   }
+  write_bundle({{1, "another member"}, {2, target.seeds.back()}}, new_file("bundle"));
+  target.seeds.push_back(read_file("bundle"));
   return target;
 }
 
