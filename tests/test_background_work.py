@@ -30,7 +30,8 @@ def test_only_what_has_rotted_is_set_aside(make_cluster):
     cluster = make_cluster(nodes=4, env={"PREFIXSORT_HASTE": "30"})
     first, rng = urls(100_000), random.Random(1)
     cluster.run("submit", "t", "-", "--mirror", "before-commit", "--keep", 1, stdin=as_lines(first))
-    keys, sizes, rotten = list(first), {len(first)}, set()
+    keys, sizes = list(first), {len(first)}
+    rotten: set[tuple[str, str]] = set()
 
     def merge():
         keys.extend(added := [key + random_bytes(rng, 4) for key in rng.sample(first, 200)])

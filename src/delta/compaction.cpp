@@ -76,6 +76,7 @@ size_t deltas_to_merge(Layers stack, bool at_any_size) {
 }
 
 std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
+  constexpr size_t kUsualLayers = 5;
   std::set<FileKey> covered;  // a stack that ends there is the start of another
   for (const Layers stack : stacks) {
     for (const LayerFigures& layer : stack.first(stack.size() - 1)) covered.insert(layer.key);
@@ -95,7 +96,8 @@ std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
     const size_t flattened = end > ripe ? end : 0;
     if (flattened > 0) add({stack[end - 1].key, true, first_ripe(stack, 4) < end});
     for (const Tier& tier : tiers_of(stack, false)) {
-      if (tier.end - tier.begin > 1 && tier.end > flattened) add({stack[tier.end - 1].key});
+      if (tier.end - tier.begin > 1 && tier.end > flattened)
+        add({stack[tier.end - 1].key, false, stack.size() > kUsualLayers});
     }
   }
   return plan;

@@ -35,7 +35,7 @@ size_t deltas_to_merge(std::span<const LayerFigures> stack, bool at_any_size = f
 struct Compaction {
   FileKey layer;
   bool flattens = false;   // or else merges
-  bool is_urgent = false;  // a quarter of the base has changed
+  bool is_urgent = false;  // or else it waits for an idle node, which one that takes appends never is
 };
 // Takes the stacks of all segments that rest on one base.
 std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks);

@@ -19,10 +19,11 @@ uint64_t bytes_before(const Segment& segment, uint64_t ordinal) {
 }  // namespace
 
 DeltaWriter::DeltaWriter(std::unique_ptr<Medium> out, const Segment& base, const Bounds& bounds,
-                         uint64_t ordinal, uint64_t added_bytes)
+                         uint64_t ordinal, uint64_t added_bytes,
+                         const std::shared_ptr<const KeyModel>& job_model)
     : base_(base),
       file_(std::move(out), {.codec = added_bytes < kWorthPackingBytes ? Codec::kNone : Codec::kQuick},
-            base.model_for_new_layers(added_bytes)) {
+            base.model_for_new_layers(added_bytes, job_model)) {
   if (ordinal == 0) return;
   cut_below_ = bounds.from;
   edits_.remove(ordinal, bytes_before(base, ordinal));

@@ -12,7 +12,7 @@ class DeltaWriter {
   // `ordinal` is that of the base's first key within the bounds. The bounds must outlive it. `added_bytes` is
   // a guess at the keys to add, front-coded.
   DeltaWriter(std::unique_ptr<Medium> out, const Segment& base, const Bounds& bounds, uint64_t ordinal,
-              uint64_t added_bytes);
+              uint64_t added_bytes, const std::shared_ptr<const KeyModel>& job_model = nullptr);
 
   // For every key of the base or the result, in order. `lcp` is with the last of them.
   [[gnu::always_inline]] void add(std::string_view key, uint32_t lcp, uint64_t held, uint64_t kept) {

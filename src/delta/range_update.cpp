@@ -187,8 +187,10 @@ void RangeUpdate::write(std::unique_ptr<Medium> out, const Removals* removals, b
   const bool stays = same_shape && removals == nullptr && leaves_base_as_it_is();
   Excerpt excerpt(scratch_);
   const bool seeks = same_shape && !stays && read_excerpt(removals, excerpt);
-  if (!stays && !seeks && !base_keys_) first_ordinal_ = unread.emplace(base_, options_.bounds).ordinal();
-  DeltaWriter delta(std::move(out), base_, options_.bounds, first_ordinal_, added_bytes_);
+  if (!stays && !seeks && !base_keys_)
+    first_ordinal_ = unread.emplace(base_, same_shape ? Bounds() : options_.bounds).ordinal();
+  DeltaWriter delta(std::move(out), base_, options_.bounds, first_ordinal_, added_bytes_,
+                    options_.packing.model);
   if (stays) {
     const pb::SegmentMetadata& base = base_.metadata();
     *metadata.mutable_read() = *metadata.mutable_kept() = base.kept();

@@ -69,10 +69,13 @@ bool Segment::has_positions() const {
   return has_full_edits();
 }
 
-std::shared_ptr<const KeyModel> Segment::model_for_new_layers(uint64_t bytes) const {
+std::shared_ptr<const KeyModel> Segment::model_for_new_layers(
+    uint64_t bytes, const std::shared_ptr<const KeyModel>& other) const {
   // Each file holds its model, which saves about an eighth of those bytes more than a general codec does.
-  const auto& model = bottom().key_model();
-  return bytes / 8 >= model->stored().size() ? model : KeyModel::none();
+  for (const auto& model : {bottom().key_model(), other}) {
+    if (model && !model->empty() && bytes / 8 >= model->stored().size()) return model;
+  }
+  return KeyModel::none();
 }
 
 uint64_t Segment::deltas_cursor_bytes() const {

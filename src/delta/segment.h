@@ -34,8 +34,10 @@ class Segment {
   // Whether that holds for all layers. Older ones can only be scanned, or searched by key.
   bool has_full_edits() const;
   bool has_positions() const;
-  // What to write a layer with whose keys take about so many bytes, front-coded.
-  std::shared_ptr<const KeyModel> model_for_new_layers(uint64_t bytes) const;
+  // What to write a layer with whose keys take about so many bytes, front-coded: the whole file's model, or
+  // if that is too large for it the other, or none.
+  std::shared_ptr<const KeyModel> model_for_new_layers(
+      uint64_t bytes, const std::shared_ptr<const KeyModel>& other = nullptr) const;
 
   // About how much memory a cursor holds for the deltas: a block and a key of each.
   uint64_t deltas_cursor_bytes() const;

@@ -115,10 +115,10 @@ bool Compactor::pass() {
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
   std::ranges::sort(plan, {}, &Compaction::flattens);
   const int64_t stale_ms = steady_ms() + std::max<int64_t>(1000, 20 * (steady_ms() - began_ms));
-  const bool merges_wait = !std::exchange(has_put_off_, false);  // a node that takes appends is never idle
+  bool put_off = false;
   for (const Compaction& one : plan) {
-    if ((one.flattens ? !one.is_urgent : merges_wait) && node_.tasks.count() > 0) {
-      has_put_off_ = true;
+    if (!one.is_urgent && node_.tasks.count() > 0) {
+      put_off = true;
       continue;
     }
     const auto work = [&] {
@@ -126,7 +126,7 @@ bool Compactor::pass() {
     };
     if (attempt(work) && steady_ms() > stale_ms) return true;
   }
-  if (!has_put_off_) seen_version_ = version;
+  if (!put_off) seen_version_ = version;
   return false;
 }
 

@@ -28,7 +28,6 @@ class Compactor {
   NodeContext& node_;
   std::atomic<bool> running_ = false;
   uint64_t seen_version_ = 0;
-  bool has_put_off_ = false;              // in the last pass
   Workers worker_{1, kJobNiceness + 10};  // as the updates, whose deltas it must keep up with
 };
 
