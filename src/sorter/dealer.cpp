@@ -157,9 +157,12 @@ void LineSample::add(std::string_view key) {
 }
 
 void LinePicker::pick(std::string_view lines, const std::function<void(std::string_view)>& take) {
-  while (next < lines.size()) {
-    const size_t start = lines.substr(0, next).rfind('\n') + 1;
-    take(lines.substr(start, lines.find('\n', next) - start));
+  for (size_t start = 0, end = 0; next < lines.size();) {
+    if (next >= end) {  // or else a long line is picked again
+      start = lines.substr(0, next).rfind('\n') + 1;
+      end = lines.find('\n', next) + 1;
+    }
+    take(lines.substr(start, end - 1 - start));
     // Steps vary, or input with a period could hide from them.
     next += 1 + (step_bytes / 2) + (checksum({}, ++picked) % step_bytes);
   }

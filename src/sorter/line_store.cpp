@@ -66,10 +66,10 @@ void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
     piece = bytes_of(spilled.first);
     for (size_t page = begin; page < end; text.clear()) {
       for (size_t left = kPagesPerText; left > 0 && page < end; --left, ++page) {
-        text += page_of(lines, page);
+        (is_packed() ? text : piece) += page_of(lines, page);
         pool.give_back(lines.pages[page]);
       }
-      pack_sized(text, options_.codec, piece);
+      if (is_packed()) pack_sized(text, options_.codec, piece);
     }
     const uint64_t sum = checksum(piece);
     const std::scoped_lock lock(mutex_);
@@ -111,8 +111,9 @@ bool StoredLineReader::advance() {
     SpilledLines& spilled = lines_.spilled.back();
     ByteReader fields(spilled.file->read(spilled.first, piece_));
     spilled.first = take_record<SpilledLines::Link>(fields);
-    packed_ = fields.rest();
+    (spilled.file->is_packed() ? packed_ : text_) = fields.rest();
     if (spilled.first.bytes == 0) lines_.spilled.pop_back();
+    if (!text_.empty()) return true;
   }
   ByteReader fields(packed_);
   unpack(fields.sized(), SIZE_MAX, unpacked_);

@@ -55,7 +55,7 @@ struct SpilledLines {
 
 // A nameless file that is written to its end, and only then read. It goes with its last lines. Thread-safe.
 //
-//   piece = link to the next:24 | sized packed texts
+//   piece = link to the next:24 | the text, or sized packed parts of it
 class SpillFile : public std::enable_shared_from_this<SpillFile> {
  public:
   struct Options {
@@ -69,6 +69,7 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
   // Moves the lines in front of `spilled`, which is empty or in this file.
   void add(HeldLines lines, PagePool& pool, SpilledLines& spilled);
   void finish();
+  bool is_packed() const { return options_.codec != Codec::kNone; }
   std::string_view read(SpilledLines::Link link, std::string& room) const;
 
  private:

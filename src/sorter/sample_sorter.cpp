@@ -14,6 +14,7 @@ constexpr uint64_t kLeastThreadBytes = 48 << 20;
 constexpr uint64_t kPackingBytes = 5 * kMaxKeyBytes;  // for the copies of a long key on its way into a block
 constexpr uint64_t kDealingBytes = Chunk::kMinBytes + (2 * kReaderMemoryBytes);
 constexpr uint64_t kSampleKeys = 8 << 10;
+constexpr uint64_t kBucketShareBytes = 512 << 10;  // of a thread's pages, where most lines spill
 constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
 constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files
@@ -25,10 +26,12 @@ class WeighedSample {
 
   void draw_from(std::string_view lines) {
     const std::scoped_lock lock(mutex_);
+    const char* last = nullptr;
     picker_.pick(lines, [&](std::string_view key) {
+      if (std::exchange(last, key.data()) == key.data()) return;  // a long line is picked many times
       const uint64_t hash = checksum(key);
       if (std::exchange(recent_[hash % recent_.size()], hash) != hash)
-        take_(key, std::max(picker_.step_bytes, key.size()) * 3 / 4);  // a long line is picked many times
+        take_(key, std::max(picker_.step_bytes, key.size()) * 3 / 4);
     });
   }
 
@@ -150,9 +153,12 @@ Bucket SampleSorter::read_start(const ReadLines& read, uint64_t bytes) {
 void SampleSorter::share_memory(uint64_t bytes) {
   // What a thread packs waits for the other threads' buckets, and may be as large as its chunk.
   const uint64_t chunks = threads_ > 1 ? 2 : 1;
-  // Where few of the lines could stay in memory, all of it is used for pages in one pass, and for chunks in
-  // the other.
-  spills_all_ = bytes > 4 * options_.memory_bytes;
+  // Long pieces need large buckets. If their chunks would take much of the memory, all of it is used for
+  // pages in one pass, and for chunks in the other.
+  const uint64_t wanted_bytes = 4 * bytes / (thread_bytes_ / kBucketShareBytes);
+  const bool has_room = chunks * wanted_bytes <= thread_bytes_ / 4;
+  if (has_room) chunk_bytes_ = std::clamp(wanted_bytes, chunk_bytes_, Chunk::kMaxBytes);
+  spills_all_ = !has_room && bytes > 4 * options_.memory_bytes;
   if (spills_all_) chunk_bytes_ = std::min((thread_bytes_ - kPackingBytes) / chunks, Chunk::kMaxBytes);
   pages_bytes_ =
       threads_ * (thread_bytes_ - (spills_all_ ? kDealingBytes : (chunks * chunk_bytes_) + kPackingBytes));
@@ -176,7 +182,9 @@ Dealing SampleSorter::dealing_for(uint64_t bytes) {
   // A small input gets smaller ones, for the sake of its preview.
   const uint64_t for_cache = std::max(bytes >> 20, std::min<uint64_t>(bytes >> 18, 256));
   const uint64_t wanted =
-      std::min(for_cache, bytes > 2 * pages_bytes_ ? thread_bytes >> (packs_spills_ ? 21 : 20) : most);
+      std::min(for_cache, bytes > 2 * pages_bytes_
+                              ? thread_bytes / kBucketShareBytes / (packs_spills_ && spills_all_ ? 4 : 1)
+                              : most);
   return {pool_,
           spilling(),
           pages_bytes_,

@@ -10,25 +10,32 @@
 namespace prefixsort {
 namespace {
 
-SampleSorter::Options sorter_options(NodeContext& node, const Task& task, uint64_t expected_bytes) {
+SampleSorter::Options sorter_options(NodeContext& node, const Task& task, uint64_t expected_bytes,
+                                     double expansion) {
+  const auto text_bytes = static_cast<uint64_t>(static_cast<double>(expected_bytes) * expansion);
   const uint64_t free_bytes = usable_memory_bytes();
-  const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
+  const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(text_bytes, free_bytes);
+  const bool is_direct = bypass_cache && !disk_pace::is_slow();
   // Unpacked lines are as large as the input, and the run and the segments need room too. Packing them
   // takes 1 to 2.5 s a GB, so it is kept for inputs so deep that the disk would have to be sized for them.
-  const uint64_t room_bytes =
-      std::min<uint64_t>(std::filesystem::space(node.store.scratch()).available,
-                         bypass_cache && !disk_pace::is_slow() ? UINT64_MAX : free_bytes);
-  return {
-      .memory_bytes = node.limits.sort_bytes,
-      .threads = node.limits.threads,
-      .expected_bytes = expected_bytes,
-      .scratch = node.store.scratch(),
-      .bypass_cache = bypass_cache,
-      .cheap_bytes = std::min(room_bytes / 3, std::max<uint64_t>(16 * node.limits.sort_bytes, 2ULL << 30)),
-      .progress = [&](uint64_t bytes) {
-        node.input_bytes += bytes;
-        task.check();
-      }};
+  const uint64_t room_bytes = std::min<uint64_t>(std::filesystem::space(node.store.scratch()).available,
+                                                 is_direct ? UINT64_MAX : free_bytes);
+  const uint64_t all_bytes = node.limits.sort_bytes;
+  const uint64_t cheap_bytes = std::min(room_bytes / 3, std::max<uint64_t>(16 * all_bytes, 2ULL << 30));
+  // On a virtual machine a fresh page costs more than a trip to a fast disk. So if most lines must make that
+  // trip anyway, the sort takes only the memory that keeps its pieces long.
+  const bool spares_memory = is_direct && text_bytes > 2 * all_bytes && text_bytes <= cheap_bytes;
+  const uint64_t enough_bytes = std::max<uint64_t>(node.limits.threads * (256ULL << 20), text_bytes / 16);
+  return {.memory_bytes = spares_memory ? std::min(all_bytes, enough_bytes) : all_bytes,
+          .threads = node.limits.threads,
+          .expected_bytes = expected_bytes,
+          .scratch = node.store.scratch(),
+          .bypass_cache = bypass_cache,
+          .cheap_bytes = cheap_bytes,
+          .progress = [&](uint64_t bytes) {
+            node.input_bytes += bytes;
+            task.check();
+          }};
 }
 
 SourceRuns preview_of(const SampleSorter& sorter, const NodeContext& node) {
@@ -117,7 +124,7 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
                      uint64_t expected_bytes,
                      const std::function<pb::SourceMetadata(const Totals&)>& describe) {
   KeySampler sampler(node.limits.sample_bytes);
-  SampleSorter::Options options = sorter_options(node, task, expected_bytes);
+  SampleSorter::Options options = sorter_options(node, task, expected_bytes, input.expansion());
   options.sample = sampler.taker();
   SampleSorter sorter(input, options);
   pb::SourceMetadata metadata = describe(sorter.totals());
