@@ -47,6 +47,26 @@ it added a quarter to the table and split 563 ranges, and the parts of a split r
 
 **The leader's copies.** It owned no ranges, so it was the emptiest node, and the rebalancer moved copies to it during the next night. From 64 nodes on it now gets none, and moves are called off when a job uses the table.
 
+## On 256 real machines
+
+One core and 100 Mbit/s each, with a table of 768 GB. Single runs; the earlier figures are from other machines.
+
+| `merge` | Seconds before | After | The leader's messages | A median node's | More, for each node |
+|---|---|---|---|---|---|
+| 0.1%, twice | 12.6 | 4.5, 4.3 | 2,587, 2,578 | 572, 561 | 7.9 |
+| 2% | 11.7 | **16.1** | 4,043 | 1,035 | 11.8 |
+
+Both missed the aims of 4 and 6 s. Listing took 0.9 to 1.1 s of each. The 2% night cost a median holder 6.3 s of CPU and the slowest 10.6 s, and no partner could help, since all ranges had gone out at once.
+
+So a large merge now keeps a third back. These are the seconds for a holder's 35 ranges in a model with the measured speeds, four partners, and 0.9 s for each round of calls:
+
+| Ranges in the first round | 35 | 28 | **24** | 18 | 12 |
+|---|---|---|---|---|---|
+| Holders as measured | 13.3 | 11.6 | **11.7** | 13.3 | 13.1 |
+| With two thirds of that work | 9.1 | 8.3 | **8.3** | 9.6 | 9.7 |
+
+Halves gain nothing, because a slow holder takes its second half before the others have ended theirs. Races were not tried: a racer must call every origin, and the slow holder must still store its delta.
+
 ## What went wrong on the way
 
 - The leader's turns were throttled to save its core, even with no call open. That made every phase of a small job wait for a timer.

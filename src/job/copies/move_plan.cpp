@@ -86,16 +86,18 @@ class Planner {
   std::vector<Family> families_on(NodeId node) const {
     const FileIndex::Files& held = index_.files(node);
     std::map<FileKey, Family> by_base;
-    std::set<FileKey> counted;
+    std::map<FileKey, std::pair<FileKey, size_t>> counted;  // with the whole file below, and the depth
     for (const auto* live : live_on_[node]) {
       const auto file = held.find(live->first);
-      FileKey base;
-      size_t depth = 0;
+      std::vector<FileKey> chain;
       uint64_t bytes = 0;
-      for (auto at = file; at != held.end(); at = FileIndex::parent_of(held, base), ++depth) {
-        base = at->first;
-        if (counted.insert(base).second) bytes += at->second.bytes;
+      auto at = file;
+      for (; at != held.end() && !counted.contains(at->first); at = FileIndex::parent_of(held, at->first)) {
+        chain.push_back(at->first);
+        bytes += at->second.bytes;
       }
+      auto [base, depth] = at == held.end() ? std::pair(chain.back(), size_t{0}) : counted.at(at->first);
+      for (const FileKey& key : chain | std::views::reverse) counted[key] = {base, ++depth};
       Family& family = by_base[base];
       family.job = live->second;
       family.bytes += static_cast<double>(bytes);
