@@ -49,12 +49,12 @@ it added a quarter to the table and split 563 ranges, and the parts of a split r
 
 ## On 256 real machines
 
-One core and 100 Mbit/s each, with a table of 768 GB. Single runs; the earlier figures are from other machines.
+One core and 100 Mbit/s each, with a table of 768 GB. Single runs; "before" is release 0.7.0 on the same machines.
 
 | `merge` | Seconds before | After | The leader's messages | A median node's | More, for each node |
 |---|---|---|---|---|---|
-| 0.1%, twice | 12.6 | 4.5, 4.3 | 2,587, 2,578 | 572, 561 | 7.9 |
-| 2% | 11.7 | **16.1** | 4,043 | 1,035 | 11.8 |
+| 0.1%, twice | 9.6 | 4.5, 4.3 | 2,587, 2,578 | 572, 561 | 7.9 |
+| 2% | 12.1 | **16.1** | 4,043 | 1,035 | 11.8 |
 
 Both missed the aims of 4 and 6 s. Listing took 0.9 to 1.1 s of each. The 2% night cost a median holder 6.3 s of CPU and the slowest 10.6 s, and no partner could help, since all ranges had gone out at once.
 

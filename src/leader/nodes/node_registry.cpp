@@ -282,7 +282,7 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
   // A holder's updates are many, and end at about the same time.
   if (checks_segments || (order.run_range().has_update() && !order.run_range().update().by_heads()))
     return calls_.call_in_bundle(node, std::move(command.request), charge, answered);
-  calls_.call_with_retry(node, std::move(command.request), charge, answered);
+  calls_.call_with_retry(node, command.request, charge, answered);
 }
 
 // Leaves in `changed` the nodes whose files must be listed anew.
