@@ -122,9 +122,19 @@ string url_of(string_view surt) {
 
 constexpr string_view kClosest = "20250520120000";
 
+// Fields that are out of range are clamped, as in pywb.
 time_t seconds_of(string_view stamp) {
-  tm parts{};
-  strptime(string(stamp.substr(0, 14)).c_str(), "%Y%m%d%H%M%S", &parts);
+  using namespace std::chrono;
+  const auto field = [&](size_t at, int least, int most) {
+    return std::clamp(std::stoi(string(stamp.substr(at, 2))), least, most);
+  };
+  tm parts{.tm_sec = field(12, 0, 59),
+           .tm_min = field(10, 0, 59),
+           .tm_hour = field(8, 0, 23),
+           .tm_mon = field(4, 1, 12) - 1,
+           .tm_year = std::stoi(string(stamp.substr(0, 4))) - 1900};
+  const unsigned days{(year(parts.tm_year + 1900) / (parts.tm_mon + 1) / last).day()};
+  parts.tm_mday = field(6, 1, static_cast<int>(days));
   return timegm(&parts);
 }
 

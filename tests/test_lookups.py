@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import random
+from bisect import bisect_left
 from pathlib import Path
 
 from cluster_fixture import Cluster, wait_until
@@ -70,3 +72,22 @@ def test_look_ups_keep_no_removed_table_on_disk(tmp_path):
         assert any(open_segments())
         cluster.run("rm", "t")
         wait_until(lambda: not any(open_segments()), "the files to be closed", timeout=60)
+
+
+def test_popular_keys_and_their_neighbours_are_right_from_kept_pages(tmp_path):
+    with Cluster(tmp_path) as cluster:
+        submit(cluster, keys := lines(b"one"), "--part-size", "64K")
+        api, dice = Api(cluster), random.Random(1)
+        places = [dice.randrange(len(keys)) for _ in range(10)] + [0, len(keys) - 1]
+
+        def near(place):
+            return f"key{max(0, place + dice.randrange(-3, 4)):06}{dice.choice(['', '-', '-a', '-b'])}"
+
+        for turn in range(2000):
+            place = dice.choice(places)
+            start, end = near(place), near(place + dice.choice([0, 0, 2, 700]))
+            due = keys[bisect_left(keys, start.encode()) : bisect_left(keys, end.encode())]
+            assert api.get(f"/v1/tables/t/keys?from={start}&to={end}") == b"".join(due), (start, end)
+            if turn % 500 == 499:
+                cluster.run("takedown", "add", "t", "--prefix", hidden := f"key{place:06}")
+                keys = [key for key in keys if not key.startswith(hidden.encode())]

@@ -36,6 +36,9 @@ BlockStream::BlockStream(OpenTable& table, ReadOptions options)
 }
 
 void BlockStream::request() {
+  if (HotPages* hot = table_.hot_pages(); hot != nullptr && !hot_page_)
+    hot_page_ = hot->find(table_.range(slice().range), wanted_ordinal(), place_.from, bounds().to);
+  if (hot_page_) return;
   pb::Request request;
   pb::ReadBlocks& read = *request.mutable_read_blocks();
   read.set_max_bytes(batch_bytes_);
@@ -81,9 +84,13 @@ bool BlockStream::next(Batch& batch) {
 bool BlockStream::poll_segments(int64_t wait_ms) {
   if (!call_) {
     request();
-    call_->start_waiting();
+    if (call_) call_->start_waiting();
   }
-  return call_->poll([this](std::string& reply) { accept(std::move(reply)); }, wait_ms);
+  if (std::optional<std::string> page = std::exchange(hot_page_, std::nullopt)) {
+    accept(*std::move(page));
+    return true;
+  }
+  return call_ && call_->poll([this](std::string& reply) { accept(std::move(reply)); }, wait_ms);
 }
 
 void BlockStream::accept(std::string reply) {
@@ -91,6 +98,8 @@ void BlockStream::accept(std::string reply) {
   const Page page = Page::verified(reply);
   if (place_.ordinal && (page.begin > slice().begin || page.end <= slice().begin))
     fail(Fault::kCorrupt, "it sent other keys than were asked for");
+  if (HotPages* hot = table_.hot_pages(); hot != nullptr && call_)
+    hot->offer(table_.range(slice().range), wanted_ordinal(), place_.from, reply);
   // A page that has the range's last key does not tell where that is.
   const bool is_open_ended = page.end >= table_.whole(slice().range).end;
   const bool reaches_bound = bounds().to && !is_open_ended && page.end_key >= *bounds().to;

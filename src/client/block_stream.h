@@ -49,6 +49,9 @@ class BlockStream {
     return std::cmp_less_equal((options_.sharers - 1) * kMaxKeyBytes,
                                table_.client().read_budget().merge_bytes.load());
   }
+  std::optional<uint64_t> wanted_ordinal() {
+    return place_.ordinal ? std::optional(slice().begin) : std::nullopt;
+  }
   void request();
   bool poll_segments(int64_t wait_ms);
   void accept(std::string reply);
@@ -68,6 +71,7 @@ class BlockStream {
   int64_t last_wait_ms_ = 0;
   int64_t next_spread_ms_ = 0;
   std::optional<CopyCall> call_;
+  std::optional<std::string> hot_page_;     // in its place
   std::vector<ReadModels::Model> offered_;  // by that call
   std::optional<SpreadCursor> spread_;
 };

@@ -66,6 +66,7 @@ class OpenTable {
   double delay_of(NodeId node) const;
   void record_delay(NodeId node, double ms_per_byte);
 
+  HotPages* hot_pages() const { return pin_ ? nullptr : &client_.views()->pages(); }  // if its view is cached
   ReadModels& models() { return models_; }
 
   // Held while a range is read only to find its parts, so that a listing takes the memory of one read.

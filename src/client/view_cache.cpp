@@ -156,7 +156,8 @@ std::shared_ptr<const ViewCache::Ranges> ViewCache::group(const pb::TableView& o
   lock.lock();
   slot->value = ranges;
   groups_bytes_ += ranges->bytes;
-  const uint64_t room_bytes = host_.view_bytes - std::min(tables_bytes(), host_.view_bytes / 2);
+  const uint64_t room_bytes =
+      host_.view_bytes - pages_.bytes() - std::min(tables_bytes(), host_.view_bytes / 2);
   for (int64_t unused_ms = kUnusedMs; groups_bytes_ > room_bytes && unused_ms > 0;)
     drop_groups(unused_ms /= 2);
   return ranges;
@@ -201,7 +202,7 @@ void ViewCache::tidy() {
       if (const auto found = groups_.find(checksum); found != groups_.end()) found->second->used_ms = now_ms;
   }
   drop_groups(kReplacedMs);
-  const auto bytes = static_cast<int64_t>(tables_bytes() + groups_bytes_);
+  const auto bytes = static_cast<int64_t>(tables_bytes() + groups_bytes_ + pages_.bytes());
   *host_.free_bytes -= bytes - std::exchange(lent_bytes_, bytes);
 }
 

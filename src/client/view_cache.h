@@ -5,6 +5,7 @@
 
 #include "base/workers.h"
 #include "client/host_node.h"
+#include "client/hot_pages.h"
 #include "client/key_bounds.h"
 #include "client/taken_down.h"
 
@@ -45,6 +46,7 @@ class ViewCache {
 
   // Nothing if the table must be opened at the leader, as while a long list of takedowns is on its way.
   std::optional<SharedView> open(const std::string& name, const KeyBounds& bounds);
+  HotPages& pages() { return pages_; }
   // Drops what has gone unused. Call it about once a second.
   void tidy();
 
@@ -82,8 +84,9 @@ class ViewCache {
   ClusterClient& client_;
   const HostNode& host_;
   const int64_t refresh_ms_ = silence_limit_ms(client_.node_count());  // copies move without a write
-  std::mutex mutex_;                                                   // never held across a call
-  uint64_t tickets_ = 0;                                               // counts fetches as they begin
+  HotPages pages_{host_.view_bytes / 4};
+  std::mutex mutex_;      // never held across a call
+  uint64_t tickets_ = 0;  // counts fetches as they begin
   std::map<std::string, std::shared_ptr<Table>> tables_;
   std::map<uint64_t, std::shared_ptr<Slot>> groups_;
   uint64_t groups_bytes_ = 0;
