@@ -37,3 +37,15 @@ all slices. A packet that a long key has swollen crosses in pieces, and ranges w
 
 The leader also holds what it knows of every node and file. Where that may take a quarter of `--memory`, as among more
 than 512 nodes of 64 MiB, its node owns no ranges.
+
+## Holes in the heap
+
+With the new stored form, three jobs on the longest keys took a full leader to 62 to 66 MiB, and its followers to 56. About 15 MiB of each is the program's own pages. Each row is three runs of five rounds.
+
+| Change | The leader's peak, MiB |
+|---|---|
+| The three caches get a 64th of the shared memory each, out of the spill buffers' quarter. And the unused pages of the codecs' workspaces are given back | 62, 64, 66 |
+| The smaller caches, and the heap is trimmed whenever the process is near its limit and has grown by a 64th of it | 58, 59, 60 |
+
+A heap profile showed 10 MB of workspaces that are sized for the worst case, so they were the first guess. Giving their pages back gained nothing, and was not kept. What helped was the holes that long keys leave: they stay resident,
+and a sort maps pages of its own. The heap had been trimmed before each sort, but not while other jobs went on beside it.

@@ -1,0 +1,40 @@
+# Where shared input is cut
+
+## The problem
+
+Shared files lie end to end, and each node takes an equal stretch. With as many files as nodes, or a multiple, every border falls just inside a file. That is free for a plain file, and dear for three other kinds.
+
+| Input | What a border cost | Now |
+|---|---|---|
+| A compressed file | It goes to whoever has its first byte, so one node got a file too many and the next one too few | The border moves to the file's nearer end |
+| An S3 object | Three downloads: each range twice, and the whole for its checksum | The border moves to the object's end, if that is within a 32nd of a node's share. An object that is still cut is downloaded twice |
+| Any file on tmpfs | Every node read **all** of the input again, to see writes through a mapping. 600 nodes took 46 s to sort 6 GB, where 0.6.0 took 2.6 | The lister takes checksums of up to 32 stripes, and a node checks only those that it has read from. Not timed again |
+
+Borders must be the same for all of a job's sorts, and known without opening a file. So the name decides what counts as compressed here. A wrong name costs balance, and nothing else.
+
+A range was read twice so that passing damage would fail one sort, and not the job. But the leader also checks that the ranges add up to the whole. Ranges over 1 MiB are now read once, and only if that check fails are
+they sorted anew, with the second read. A night that sifts its input always reads twice.
+
+## Results
+
+`python3 -m bench.input_paths_bench FILE --threads 1 --memory 1G --files 2 --minio PROGRAM`: 1 GB of `urls` on 4 nodes, whose four cores also ran MinIO, on a busy machine. MB/s, as the median and range of three.
+The two builds differ in their whole data path, so compare within a column.
+
+| Input | 0.7.0 | Now | CPU s a GB, now |
+|---|---|---|---|
+| `--local` | 363 (106-427) | 340 (299-366) | 9.4 |
+| `--local`, gzip | 331 (170-331) | 283 (170-308) | 12.1 |
+| `--shared` | 440 (432-443) | 399 (388-400) | 9.1 |
+| `--shared`, gzip | 273 (262-287) | 281 (245-282) | 12.9 |
+| S3 | 243 (223-247) | 227 (209-279) | 14.4 |
+| S3, gzip | 213 (167-216) | 216 (155-226) | 16.3 |
+
+Shared gzip took 1.2 times as long as local gzip, and is now level with it. Inflating is 18% of such a job's CPU.
+
+S3 takes 1.5 times as long as local input, MinIO's own CPU included, and these runs show no gain in time from the fewer downloads. A bare download was not timed. **MD5 is 14% of the nodes' CPU,** and has no quicker form for one stream.
+So an object over 16 MiB is now checked by its CRC if it has one. The CRCs took one byte at a step, and now take sixteen, or use libdeflate. That was not timed, as these objects had no CRC.
+
+## Not built
+
+- **One download of a cut object,** by cutting where its parts end and joining their hashes. An object that was uploaded whole has no parts.
+- **Checking a cut file on tmpfs as an object is checked.** That would delete the stripes, but would not notice a file that was rewritten between the listing and the first read.
