@@ -140,6 +140,10 @@ uint64_t version_with(ClusterClient& client, const pb::PostStates::State& state)
     fail(Fault::kTaken,
          "nothing was done: an append with this request id had other lines; use another id if these are new");
   }
+  if (state.is_discarded()) {
+    fail(Fault::kTaken,
+         "nothing was done: the append with this request id was discarded; use another id to add it again");
+  }
   if (state.is_too_late()) {
     fail(Fault::kFailed, "this append was delayed for longer than ids are kept, and may have taken effect");
   }

@@ -34,9 +34,11 @@ uint64_t version_before(const pb::Table& table, const std::string& name) {
        current.replaced(), name, current.number(), fmt::join(kept, ", "));
 }
 
-// Those that came before it, but that it does not follow from.
+// Those that came before it, but that it does not follow from. An append's version lists them all, since
+// it skips those of the appends whose place it took.
 Ids undone_by(const pb::Table::Version& version) {
   Ids undone = to_ids(version.undone());
+  if (is_append(version)) return undone;
   for (uint64_t number = version.replaced() + 1; number < version.number(); ++number)
     undone.push_back(number);
   return undone;
@@ -58,6 +60,10 @@ pb::Table::Version find_version(const pb::Table& table, const std::string& name,
   return *found;
 }
 
+uint64_t first_append_after(const pb::Table::Version& base, uint64_t job) {
+  return base.first_append() != 0 ? base.first_append() : job;
+}
+
 void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec) {
   const pb::Table::Version replaced = current_version(table);
   const bool follows_append = spec.has_append() && is_append(replaced);
@@ -66,10 +72,14 @@ void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec) {
   version.set_number(table.last_number());
   version.set_job(job);
   version.set_last_append(spec.has_append() ? version.number() : (spec.merge() ? replaced.last_append() : 0));
+  if (version.last_append() != 0) version.set_first_append(first_append_after(replaced, job));
+  Ids undone = undone_by(replaced);
+  for (uint64_t number = replaced.number() + 1; spec.has_append() && number < version.number(); ++number)
+    undone.push_back(number);
+  if (!undone.empty()) *version.mutable_undone() = to_id_set(undone);
   if (follows_append) return;
   const uint32_t keep = spec.keep();
   version.set_replaced(replaced.number());
-  if (const Ids undone = undone_by(replaced); !undone.empty()) *version.mutable_undone() = to_id_set(undone);
   if (keep != 0 || table.keep() == 0) table.set_keep(keep != 0 ? keep : kDefaultKeep);
 }
 

@@ -16,6 +16,8 @@ pb::Table::Version find_version(const pb::Table& table, const std::string& name,
 
 constexpr uint64_t kDefaultPartBytes = 256 << 20;
 
+// The `first_append` of the version that this append makes.
+uint64_t first_append_after(const pb::Table::Version& base, uint64_t job);
 // Makes the job's output the current version. That of an append takes the place of another append's.
 void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec = {});
 // Makes a kept version current: `number`, or for 0 the one that the current one replaced. Throws kMissing,

@@ -63,6 +63,21 @@ TEST(Versions, NoOtherVersionStandsInForTheOneThatWasReplaced) {
   EXPECT_EQ(current_version(table).job(), 1);
 }
 
+TEST(Versions, ReplacedAppendsAreNotTakenForRollbacks) {
+  pb::JobSpec merge;
+  merge.set_merge(true);
+  pb::JobSpec append = merge;
+  append.mutable_append();
+  pb::Table table;
+  add_version(table, 1, append);
+  add_version(table, 2, merge);
+  roll_back(table, "t", 0);
+  for (uint64_t job = 3; job < 1000; ++job) add_version(table, job, append);
+  add_version(table, 1000, merge);
+  EXPECT_EQ(to_ids(current_version(table).undone()), Ids({2})) << "it holds only four million";
+  for (const uint64_t number : {1, 2, 3, 999}) EXPECT_EQ(is_rolled_back(table, number), number == 2);
+}
+
 TEST(Versions, ShrinkageIsAllowedUpToItsLimit) {
   pb::JobSpec spec;
   check_shrinkage(spec, 0, 0);

@@ -3,11 +3,18 @@
 #include <algorithm>
 
 #include "base/haste.h"
+#include "job/versions.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr std::string_view kKind = "appended";
+
+bool is_discarded(const Records& records, const pb::AppendRecord& posts) {
+  const pb::Table table = records.table_or_empty(posts.table());
+  return current_version(table).first_append() != posts.first_append() ||
+         is_rolled_back(table, posts.version());
+}
 
 }  // namespace
 
@@ -43,6 +50,8 @@ pb::PostStates AppendLog::find(const pb::Posts& posts) {
     const pb::AppendRecord earlier = record(found->second);
     const auto position = std::ranges::find(earlier.ids(), post.id()) - earlier.ids().begin();
     state.set_had_other_lines(earlier.digests(static_cast<int>(position)) != post.digest());
+    // One that was committed during this request has taken effect, whatever came next.
+    state.set_is_discarded(found->second < post.ticket() && is_discarded(records_, earlier));
     state.set_job(earlier.job());
     state.set_version(earlier.version());
   }
@@ -55,11 +64,22 @@ void AppendLog::check(const pb::Posts& posts) {
     fail(Fault::kTaken, "one of its posts may have been committed already");
 }
 
+void AppendLog::check_room() {
+  catch_up();
+  constexpr uint64_t kPostBytes = 64;
+  constexpr uint64_t kRecordBytes = 256;
+  if ((kPostBytes * numbers_.size()) + (kRecordBytes * seen_ms_.size()) > host_.cluster->memory_bytes / 16)
+    fail(Fault::kFailed, "the ids of recent appends fill a 16th of --memory; try again later, or raise it");
+}
+
 void AppendLog::add(const pb::JobRecord& job, Records::Change& change) {
   check(job.spec().append());
   pb::AppendRecord record;
   record.set_job(job.id());
   record.set_version(job.version());
+  record.set_table(job.spec().table());
+  record.set_first_append(
+      first_append_after(current_version(records_.table_or_empty(record.table())), job.id()));
   for (const pb::Post& post : job.spec().append().posts()) {
     record.add_ids(post.id());
     record.add_digests(post.digest());

@@ -23,6 +23,8 @@ class AppendLog {
   pb::PostStates find(const pb::Posts& posts);
   // Throws kTaken unless all of them may be committed.
   void check(const pb::Posts& posts);
+  // Throws if more ids would take the memory that other work needs.
+  void check_room();
   // Adds the record of these posts to their commit.
   void add(const pb::JobRecord& job, Records::Change& change);
   void drop_old();

@@ -138,7 +138,8 @@ std::vector<const pb::JobRecord*> JobHistory::surplus(std::set<uint64_t> in_use)
   uint64_t bytes = 0;
   size_t appends = 0;
   std::erase_if(jobs, [&](const pb::JobRecord* job) {
-    if (job->is_append()) return ++appends <= kBatchJobs;  // they would push out all others
+    // Appends would push out all others. But `is_undone` needs one that made a table.
+    if (job->is_append() && job->version() != 1) return ++appends <= kBatchJobs;
     return (bytes += Records::memory_bytes_of("job/", job->ByteSizeLong())) <= most_bytes;
   });
   return jobs;
