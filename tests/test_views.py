@@ -123,6 +123,8 @@ def test_a_token_needs_all_of_a_views_tables(cluster):
             api.get(f"/v1/tables/both/{path}", status=status)
         assert len(api.get("/v1/views")["views"]) == (status == 200)
         api.call("PUT", "/v1/views/both", {"tables": ["a", "b"]}, status=403)
+    added = api.call("POST", "/v1/tables/both/takedowns", {"urls": ["a.org/*"]}, status=201)
+    assert added["hidden_keys"] is None
 
 
 def test_names_and_mistakes(cluster):

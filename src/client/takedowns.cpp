@@ -92,7 +92,7 @@ bool NewTakedown::is_stored(const std::string& key) {
   });
 }
 
-uint64_t NewTakedown::count_under_prefixes() {
+uint64_t NewTakedown::count_under_prefixes(const std::function<void(const std::string&)>& permit) {
   constexpr int64_t kPatienceMs = 3'000;
   const auto check = [end_ms = steady_ms() + kPatienceMs](ReadStep step) {
     if (step != ReadStep::kGoOn) fail(Fault::kUnreachable, "some of them are being repaired");
@@ -104,7 +104,7 @@ uint64_t NewTakedown::count_under_prefixes() {
     outer = &prefix;
     KeyBounds bounds;
     bounds.keep_prefix(prefix);
-    const TableSet tables(client_, table_, {.bounds = bounds, .watcher = check});
+    const TableSet tables(client_, table_, {.bounds = bounds, .watcher = check, .permit = permit});
     for (TableSet::Member* one : tables.members())
       keys += one->seeker.trim(one->table.everything(), bounds).keys;
   }

@@ -26,7 +26,8 @@ class NewTakedown {
   };
   Sample sample();
   // How many keys of the current version start with one of the prefixes. Throws if it cannot tell soon.
-  uint64_t count_under_prefixes();
+  // `permit` is as for a TableSet.
+  uint64_t count_under_prefixes(const std::function<void(const std::string&)>& permit = [](auto&) {});
 
  private:
   void insert(std::string_view key, std::set<std::string>& into);

@@ -31,7 +31,8 @@ Json take_down(const ApiCall& call, const std::string& fields) {
   }
   Json answer = takedown_json(takedown.commit(reason));
   try {
-    if (body.contains("urls")) answer["hidden_keys"] = takedown.count_under_prefixes();
+    if (body.contains("urls"))
+      answer["hidden_keys"] = takedown.count_under_prefixes(std::bind_front(&ApiCall::permit, &call));
   } catch (const Error&) {
     answer["hidden_keys"] = nullptr;
   }

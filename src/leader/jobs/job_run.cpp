@@ -189,6 +189,12 @@ void JobRun::commit(const Scheduler& scheduler) {
                        under_gaps != nullptr ? under_gaps->splitters : scheduler.splitters(), base);
   report_.set_prefix_sum(result.report.prefix_sum());
   check_guards(result.report.kept().keys());
+  // The right to append must not remove a copy.
+  if (record_.is_append() && record_.spec().layout().unique() && result.report.removed_keys() > 0 &&
+      !context_.records.job(record_.base_job()).spec().layout().unique()) {
+    fail(Fault::kConflict, "table {0} has repeated lines; first run `prefixsort merge {0} -u /dev/null`",
+         record_.spec().table());
+  }
   report_.clear_input();
   report_.MergeFrom(result.report);
   report_.set_races(scheduler.races());
