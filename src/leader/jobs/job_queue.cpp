@@ -195,8 +195,8 @@ void JobQueue::start_jobs() {
   size_t working = 0;
   size_t waiting_with_plans = 0;
   for (Open& open : open_) {
-    // An append is short, and takes no place.
-    if (open.run && context_.records.job(open.job).is_append()) continue;
+    // A group of posts is small, and takes no place.
+    if (open.run && is_fleeting(context_.records.job(open.job))) continue;
     // A job that waits for an absent node holds up only its own table, and must then queue again. One that
     // has a plan cannot, so only a few of those are left uncounted.
     if (open.run && open.run->has_plan()) {
@@ -216,11 +216,11 @@ void JobQueue::start_jobs() {
   const unsigned places = queued.empty() ? 0 : context_.memory.jobs_at_once();
   for (const auto& [record, open] : queued) {
     // One place is kept for an urgent job.
-    const bool is_append = record->is_append();
-    if (!is_append && working >= places + (record->spec().priority() > 0 ? 1 : 0)) continue;
+    const bool takes_place = !is_fleeting(*record);
+    if (takes_place && working >= places + (record->spec().priority() > 0 ? 1 : 0)) continue;
     if (!open->run && job_ahead_of(*record) != 0) continue;
     open->run ? open->run->set_place(true) : start(*open);
-    working += is_append ? 0 : 1;
+    working += takes_place ? 1 : 0;
   }
 }
 
@@ -379,8 +379,10 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   record.set_loading_for(request.spec().table());
   record.set_is_append(request.spec().has_append());
   *record.mutable_loader_patience() = request.patience();
-  if (record.is_append())
+  if (record.is_append()) {
+    context_.appends.check_room();
     record.mutable_loader_patience()->set_yields(!request.spec().append().posts().empty());
+  }
   check_on_arrival(context_.records, request.spec());
   check_expected_version(record, request.spec());
   context_.memory.admits(request.spec(), context_.memory.job_bytes(0));
