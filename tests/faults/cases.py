@@ -4,6 +4,7 @@ from . import (
     appended,
     audited,
     counted,
+    crawled,
     crowded,
     cuts,
     degraded,
@@ -49,6 +50,6 @@ CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
 SCENARIOS |= granted.CASES | viewed.CASES
 SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES | overlapped.CASES
 CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
-SCENARIOS |= tiered.CASES
-CLUSTERS |= tiered.CLUSTERS
+SCENARIOS |= tiered.CASES | crawled.CASES
+CLUSTERS |= tiered.CLUSTERS | crawled.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)
