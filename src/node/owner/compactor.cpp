@@ -42,8 +42,7 @@ void flatten_layer(NodeContext& node, const FileKey& key) {
   if (std::filesystem::space(node.store.scratch()).available < key_bytes * stack.back().keys)
     fail(Fault::kDisk, "the disk has no room to rewrite {}", node.store.path_of(to_name(key)).string());
   replace(node.store, key, [&](const Segment& segment, File out) {
-    flatten(segment, node.rewrite_models.choose(to_name(key).job(), segment), medium_of(std::move(out)),
-            [] {});
+    flatten(segment, node.rewrite_models.choose(stack[0].key, segment), medium_of(std::move(out)), [] {});
   });
 }
 

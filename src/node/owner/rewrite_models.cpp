@@ -3,32 +3,54 @@
 #include "delta/model_choice.h"
 
 namespace prefixsort {
+namespace {
 
-std::shared_ptr<const KeyModel> RewriteModels::choose(uint64_t job, const Segment& segment) {
-  return better_model(segment, KeyModel::cached(rival(job)));
+uint64_t family_of(const FileKey& base, const Segment& segment) {
+  const uint64_t model = segment.bottom().is_indexed() ? segment.bottom().index().head().model_id : 0;
+  return model != 0 ? model : to_name(base).job();
 }
 
-std::string RewriteModels::rival(uint64_t job) {
+}  // namespace
+
+std::shared_ptr<const KeyModel> RewriteModels::choose(const FileKey& base, const Segment& segment) {
+  return better_model(segment, KeyModel::cached(rival(family_of(base, segment))));
+}
+
+std::string RewriteModels::rival(uint64_t family) {
   constexpr size_t kKeptRivals = 4;
   std::unique_lock lock(mutex_);
-  if (const auto found = std::ranges::find(rivals_, job, &Rival::job); found != rivals_.end())
+  std::erase_if(rivals_, [](const Rival& one) { return one.turns_left <= 1; });
+  if (const auto found = std::ranges::find(rivals_, family, &Rival::family); found != rivals_.end()) {
+    --found->turns_left;
     return found->stored;
+  }
   lock.unlock();  // a job's thread must not wait for an idle one's training
   const SortMemory::Token memory = sort_memory_.try_take();
   if (!memory) return {};
-  std::string stored = train(job);
+  Rival trained = train(family);
   lock.lock();
   if (rivals_.size() == kKeptRivals) rivals_.pop_front();
-  rivals_.push_back({job, stored});
-  return stored;
+  return rivals_.emplace_back(std::move(trained)).stored;
 }
 
-std::string RewriteModels::train(uint64_t job) {
+RewriteModels::Rival RewriteModels::train(uint64_t family) {
   constexpr size_t kMostSampledSegments = 16;
   // Each file holds it, and twice the size saves only a thirtieth of the rest.
   constexpr uint64_t kTextBytesPerModelByte = 128;
   constexpr uint64_t kSampleBytesPerModelByte = 32;
-  const std::vector<pb::FileInfo> held = store_.infos(job, pb::KIND_SEGMENT);
+  constexpr size_t kMostOpenedSegments = 512;
+  const std::vector<FileKey> bases = store_.bases();
+  const size_t stride = 1 + (bases.size() / kMostOpenedSegments);
+  std::vector<pb::FileInfo> held;
+  for (size_t at = 0; at < bases.size(); at += stride) {
+    const std::vector<LayerStack> stacks = store_.stacks_on(bases[at]);
+    if (stacks.empty()) continue;
+    try {
+      const pb::FileName name = as_kind(to_name(stacks.back().back().key), pb::KIND_LAYER);
+      if (family_of(bases[at], store_.open_segment(name)) == family) held.push_back(store_.info(name));
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the others will do
+    }
+  }
   const size_t sampled = std::min(held.size(), kMostSampledSegments);
   uint64_t mean_bytes = 0;
   for (const pb::FileInfo& info : held) mean_bytes += info.segment().kept().bytes() / held.size();
@@ -43,7 +65,7 @@ std::string RewriteModels::train(uint64_t job) {
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the others will do
     }
   }
-  return KeyModel::train(sample, sample_bytes / kSampleBytesPerModelByte);
+  return {family, KeyModel::train(sample, sample_bytes / kSampleBytesPerModelByte), held.size() * stride};
 }
 
 }  // namespace prefixsort
