@@ -12,6 +12,8 @@ namespace {
 constexpr int64_t kReplyTimeoutMs = 30'000;
 constexpr int64_t kArrivingAfterMs = 40'000;  // a call outlives its timeout only while bytes keep coming
 constexpr int64_t kLocateEveryMs = 250;
+constexpr int64_t kLocateAfterMs =
+    1'000;  // holders that are only busy must not bring their load to the leader
 constexpr int64_t kUnreadableLimitMs = 15'000;
 constexpr int64_t kSilenceLimitMs = 60'000;
 constexpr int64_t kRebuildLimitMs = 1'800'000;
@@ -89,7 +91,7 @@ bool CopyCall::poll(const Accept& accept, int64_t wait_ms) {
     }
   } else if (steady_ms() < next_try_ms_) {
     return false;
-  } else if (!ask_another() && (asked_ms_.empty() || steady_ms() - started_ms_ >= kLocateEveryMs)) {
+  } else if (!ask_another() && (asked_ms_.empty() || steady_ms() - started_ms_ >= kLocateAfterMs)) {
     look_for_copies();
   }
   next_try_ms_ = steady_ms() + kLocateEveryMs;

@@ -169,7 +169,7 @@ Gateway::Threads Gateway::take_upload_threads() {
 
 // Whether the queue is long, and would take over half a second at the pace that it has had.
 bool Gateway::Quota::is_hopeless() const {
-  constexpr int64_t kLongQueue = 64;
+  constexpr int64_t kLongQueue = 256;  // a client's pool of connections is no overload
   constexpr int64_t kLongWaitMs = 500;
   if (std::ssize(waiters_) < kLongQueue) return false;
   const int64_t waited_ms = steady_ms() - waiters_.front().came_ms;

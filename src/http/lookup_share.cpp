@@ -8,14 +8,14 @@ namespace prefixsort {
 bool LookupShare::is_limited(int64_t now_us) {
   constexpr int64_t kGaugeEveryUs = 100'000;
   // What this node does as a holder for others comes on top, and is about half as much.
-  constexpr double kLeastShare = 0.25;
+  constexpr double kLeastShare = 0.2;
   const std::lock_guard lock(mutex_);
   if (now_us - gauged_us_ < kGaugeEveryUs) return share_ < 1;
   const bool is_steady = now_us - std::exchange(gauged_us_, now_us) < 10 * kGaugeEveryUs;
   const bool has_job = gauges_.has_job();
   const bool is_full = has_job && gauges_.idle_share() < 0.1;
   const bool is_starved = std::exchange(had_job_, has_job) && is_steady && is_full;
-  share_ = is_starved ? std::max(kLeastShare, share_ / 3) : is_steady ? std::min(1.0, share_ + 0.1) : 1;
+  share_ = is_starved ? std::max(kLeastShare, share_ / 3) : is_steady ? std::min(1.0, share_ + 0.05) : 1;
   return share_ < 1;
 }
 

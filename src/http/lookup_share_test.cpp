@@ -17,7 +17,7 @@ double share_of_flood(bool has_job, double idle_share) {
 }
 
 TEST(LookupShare, SlowsAFloodOnlyWhileAJobLacksCores) {
-  EXPECT_NEAR(share_of_flood(true, 0), 0.27, 0.03);
+  EXPECT_NEAR(share_of_flood(true, 0), 0.22, 0.03);
   EXPECT_EQ(share_of_flood(false, 0), 1);
   EXPECT_EQ(share_of_flood(true, 0.5), 1);
 }
