@@ -44,7 +44,7 @@ Training has none. It goes to another origin if its node is lost or its disk han
 
 ## On 256 machines
 
-The build with the low priority ran on 256 real machines, with 3 GB each. It took **111 s, where 0.7.0 had taken 77** on others.
+The build with the low priority ran on 256 real machines, with 3 GB each. It took 111 s, as the first job on those machines.
 
 | Second | |
 |---|---|
@@ -57,6 +57,18 @@ The build with the low priority ran on 256 real machines, with 3 GB each. It too
 
 Besides the pause, an origin now reports how long calls wait for its sort. If that is far longer than elsewhere, it gets no ranges or recovery files.
 Planning without the slowest reader would gain nothing, as its own link needs all of the link time afterwards. Nor was sorting during the wait built: the nodes that wait longest have cores to spare later.
+
+With both changes, and a read that touches less memory, the same machines took **83.6 s, and 0.7.0 took 82**. These are single runs, and the target of 55 s is missed.
+
+| Seconds | Link time is 51 |
+|---|---|
+| 0 to 14 | Listing, reading and planning. The median node read for 5.3 s, and the slowest for 11.9. In that time 0.7.0 has sorted too |
+| 14 to 28 | 657 ranges end, where later 1,600 do in as long. Nearly every core is full, and a node has only two or three ranges pulling |
+| 28 to 72 | About 82 Mbit/s a node, going by the ranges that end. The median sort ends at 36 s and the last at 62, but none holds up the others |
+| 72 to 84 | The small ranges, and the commit |
+
+So the overlap hides the packing that moved into the sort, and no more. Two things to try for the slow start: more slots a node, now that slices stay packed and `hand_out` overrates their memory;
+and a sort that also pauses for owners' threads that only take replies.
 
 ## Full links
 
@@ -84,7 +96,7 @@ against 6.4 s of link time. So this design ends near 1.3 times link time, and **
 
 Only sending during the read would go further. Keys of separate sources are sparser, and each halving cost 4.6% of the bytes, from four origins to eight.
 A first stage of a quarter of the input would cost 3.7%, or 0.27 s, and hide 0.75 s. It needs a plan from a quarter of the keys, a way back if that proves uneven, and a place in the byte budget for
-slices that no attempt has asked for. On the 256 machines it would hide about 13 s for 2, so it is the next thing to try.
+slices that no attempt has asked for. On the 256 machines it would hide about 9 s for 2, so it is the next thing to try.
 
 ## Stages
 
