@@ -52,6 +52,9 @@ At first a keeper was asked whenever the leader was 60 ms late. Under appends, a
 |---|---|
 | First version | 2.6 and 3.2 s |
 | A reader that has just asked its only holder no longer asks the leader, too, where the range is | 0.11 and 0.13 s |
+| As kept, with TLS on links of 100 Mbit/s, at a load of over 100 | 0.12, 0.14, 0.21 and 0.22 s |
+
+A new leader's first write used to count as visible. All of 128 nodes then asked a keeper at once, and waited up to 0.74 s. They now keep their views, unless the leader has gone on without some writes. That was not timed again among so many.
 
 ## What a change costs
 
@@ -64,6 +67,7 @@ Opening a table pins its version for 30 s. With ten commits a second that would 
 
 `src/simulation/read_leases_test.cpp` runs the real classes among simulated nodes whose clocks drift, with cuts, pauses, restarts and elections. It also plants four flaws, and finds stale reads for each: no recall, none by a new leader,
 trust in a keeper that has just started, and vouching for an unsettled write. It does not take a keeper back in time.
+Seed 379 found a stand-in that showed a write which the next term had gone on without. Real keepers would have refused, since their configs name the term, but the rule now checks the term itself. 3,000 seeds pass.
 
 The `leased_*` cases of the fault harness record look-ups on every node of a real cluster, and hold each against all changes and reads that ended before it began. One caught the stall in the table above.
 Another failed by its own fault: on three machines it cut a second one off before the first had caught up, which is a documented limit. It now waits for that.

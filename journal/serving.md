@@ -1,6 +1,6 @@
 # Serving look-ups beside downloads and jobs
 
-All times are from `python3 -m bench.lookup_bench`: four nodes of 256 MiB, each pinned to a core, and eight clients. The
+Later work on the same problem is in [short-lookups.md](short-lookups.md). All times here are from `bench.lookup_bench` as of release 0.7.0: four nodes of 256 MiB, each pinned to a core, and eight clients. The
 machine had 32 cores and a load of 30 to 80 from other work, on the pinned cores too. Only large differences mean anything.
 
 ## Downloads
