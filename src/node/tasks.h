@@ -36,9 +36,10 @@ class Task {
   bool is_answered() const { return is_answered_; }
   // Of a sort:
   int64_t began_ms = 0;
-  bool is_beside = false;                        // another of its job, in a small share of memory
-  std::atomic<bool> holds_up_another = false;    // of its job
-  mutable std::atomic<bool> has_sequel = false;  // it leaves some of its splits to another
+  bool is_beside = false;                           // another of its job, in a small share of memory
+  std::atomic<bool> holds_up_another = false;       // of its job
+  mutable std::atomic<bool> has_sequel = false;     // it leaves some of its splits to another
+  mutable std::atomic<bool> has_long_keys = false;  // so its sort has begun again, into merged runs
 
  private:
   friend class Tasks;

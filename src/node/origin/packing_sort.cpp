@@ -125,7 +125,12 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
                      const std::function<pb::SourceMetadata(const Totals&)>& describe) {
   KeySampler sampler(node.limits.sample_bytes);
   SampleSorter::Options options = sorter_options(node, task, expected_bytes, input.expansion());
-  options.sample = sampler.taker();
+  // The sample's steps are so short that it has nearly every long key.
+  options.sample = [&, long_bytes = uint64_t{0}](std::string_view key, uint64_t weight_bytes) mutable {
+    if (key.size() > options.memory_bytes / 512) long_bytes += key.size();
+    if (long_bytes > options.memory_bytes / 32) throw TooManyLongKeys();
+    sampler.add(key, weight_bytes);
+  };
   SampleSorter sorter(input, options);
   pb::SourceMetadata metadata = describe(sorter.totals());
   metadata.set_front_coded_bytes(sorter.estimate_front_coded_bytes());

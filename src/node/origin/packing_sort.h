@@ -17,9 +17,12 @@ struct InputSizes {
 // blocks.
 bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineReader& input);
 
+// Splitters and samples are copies of keys, so a sort with little memory has no room for many long ones.
+struct TooManyLongKeys : std::exception {};
+
 // Reads the input into buckets, lists the source as open, and then writes its one packed run by the job's
 // plan, while owners pull from it. `describe` is called once all input is read, and gives the source's
-// metadata. The caller holds the sort's memory.
+// metadata. The caller holds the sort's memory. It may throw TooManyLongKeys, but only before `describe`.
 Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
                      uint64_t expected_bytes,
                      const std::function<pb::SourceMetadata(const Totals&)>& describe);

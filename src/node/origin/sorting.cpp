@@ -201,7 +201,8 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   };
   const uint64_t file_bytes =
       files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : expected_bytes;
-  if (!sieve && !is_small && should_pack(command, {expected_bytes, file_bytes, memory_bytes}, input)) {
+  if (!sieve && !is_small && !task.has_long_keys &&
+      should_pack(command, {expected_bytes, file_bytes, memory_bytes}, input)) {
     return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
       vouch(totals, metadata);
       describe(totals);
@@ -340,10 +341,13 @@ bool is_small_sort(const Limits& limits, const pb::SortSplits& command) {
 void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
   task.check();
 
-  if (command.has_chunks()) {
-    sort_chunks(node, job, command, task);
-  } else {
-    sort_files(node, job, command, task);
+  try {
+    command.has_chunks() ? sort_chunks(node, job, command, task) : sort_files(node, job, command, task);
+  } catch (const TooManyLongKeys&) {
+    log("sort_begun_again", "the input has too many long keys for buckets");
+    task.has_long_keys = true;
+    task.has_sequel = false;
+    sort_splits(node, job, command, task);
   }
 }
 
