@@ -98,6 +98,14 @@ and 0.24 MB for 8 GB on 64 MiB. A slice is now read from one place, up to 2 MiB 
 
 The chosen codec for URLs takes about 1 s a GB more than LZ4, so inputs of up to 2 GiB, or 16 times the sort's memory, spill unpacked if the disk has room.
 
+## On real machines
+
+256 virtual machines of one core had 3 GB of URLs each, and 1 GB for the sort. In the first run the median node took 8.7 s to read and deal, and the slowest 17.7 s, where 0.7.0 had sorted all after 12.9 s.
+On four nodes that were looked at, the first GB, which stayed in memory, took over 4 s, mostly in the kernel, and each spilled GB less. So a fresh page cost more than a trip to the disk.
+
+A sort that must spill most of its lines now takes only 256 MiB a thread, and spills with two copies, not five. The second run took 5.2 and 11.9 s. It also had other changes, and the machines had been in use for longer,
+so that is not the gain of these two alone. On the test machine, the fewer copies saved 0.25 s a GB in user mode.
+
 ## Smaller changes, each by itself
 
 | Change | Result | Kept |
@@ -118,9 +126,11 @@ The chosen codec for URLs takes about 1 s a GB more than LZ4, so inputs of up to
 - **The planner first got the sorter's own sample,** which on 64 MiB is 250 CDX lines. One range had 6.8 times the mean.
 - **Punching holes behind each read** of a spill file is the likely reason why one sort took 37 s a GB by the clock for 6 of CPU. Whole files are deleted now, and that has not come back.
 - **A long line is picked for the sample many times,** and was taken for a repeated key. Half of a job's bytes then went to one node.
+- **Keys of 1 MiB after a start of URLs took a node of 64 MiB to 68,** since bounds and samples are copies of keys. A sort that meets too many long keys for its memory now reads its input again, into merged runs.
 
 ## What to try next
 
 1. **Pack CDX tails as they are read.** Buckets would hold a third of the bytes: by estimate 0.6 s a GB less, and no packing of spills. It needs the job's tail code before reading, from a sample that stands for all files.
 2. **Take kept hashes while a bucket is hot.** By estimate 0.3 s a GB more before the commit, and 1.1 less after it.
 3. **Deal only the places of lines** where the input fits memory: by estimate 0.3 to 0.5 less.
+4. **Pack while the plan is awaited.** In the first run on real machines the median node waited 10 s. It needs the model early on every node, and a way to serve uncut blocks from an unfinished run.
