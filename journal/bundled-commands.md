@@ -49,30 +49,27 @@ it added a quarter to the table and split 563 ranges, and the parts of a split r
 
 ## On 256 real machines
 
-One core and 100 Mbit/s each, with a table of 768 GB. Single runs; "before" is release 0.7.0 on the same machines.
+One core and 100 Mbit/s each, with a table of 768 GB. All runs were on the same machines.
 
-| `merge` | Seconds before | After | The leader's messages | A median node's | More, for each node |
-|---|---|---|---|---|---|
-| 0.1%, twice | 9.6 | 4.5, 4.3 | 2,587, 2,578 | 572, 561 | 7.9 |
-| 2% | 12.1 | **16.1** | 4,043 | 1,035 | 11.8 |
+| | `merge` of 0.1%, seconds | Of 2% | The leader's extra messages a node, 0.1%; 2% |
+|---|---|---|---|
+| The aim | 4 | 6 | 10 |
+| Release 0.7.0 | 9.6 | 12.1 | |
+| With bundles | 4.5, 4.3 | 16.1 | 7.9, 7.9; 11.8 |
+| And lists fetched together, and a third of the ranges kept back | 4.0, 4.2 | 15.7 | 7.3, 8.2; 11.7 |
 
-Both missed the aims of 4 and 6 s. Listing took 0.9 to 1.1 s of each. The 2% night cost a median holder 6.3 s of CPU and the slowest 10.6 s, and no partner could help, since all ranges had gone out at once.
+**The small night just misses its aim, and the large one is slower than in 0.7.0.** In the last row, the leader's core was idle for 33% of the first small night and 52% of the large one. The aim is half.
 
-So a large merge now keeps a third back. These are the seconds for a holder's 35 ranges in a model with the measured speeds, four partners, and 0.9 s for each round of calls:
-
-| Ranges in the first round | 35 | 28 | **24** | 18 | 12 |
-|---|---|---|---|---|---|
-| Holders as measured | 13.3 | 11.6 | **11.7** | 13.3 | 13.1 |
-| With two thirds of that work | 9.1 | 8.3 | **8.3** | 9.6 | 9.7 |
-
-Halves gain nothing, because a slow holder takes its second half before the others have ended theirs. Races were not tried: a racer must call every origin, and the slow holder must still store its delta.
+The 2% night costs a median holder 6.3 s of CPU and the slowest 10 s, mostly to apply the changes. No partner can help a slow holder, since all ranges go out at once.
+A model with the measured speeds said that keeping a third back would cut the holders' 13.3 s to 11.7, and that halves would gain nothing.
+On the machines it took 13.6 s, and a median holder 8.6 in place of 7.8, so **that was taken out again**. Races were not tried: a racer must call every origin, and the slow holder must still store its delta.
 
 ## What went wrong on the way
 
 - The leader's turns were throttled to save its core, even with no call open. That made every phase of a small job wait for a timer.
 - A bundle's quick checks counted as progress, so slow updates looked stalled and the bundle replied in parts.
 - A range that got no keys sends its second holder nothing, so no receipt came, and the leader read that node's inventory: 2.2 calls a node. The row for 1 MB was taken before this was fixed.
-- The node that compares file lists fetched them one after another, which is 256 round trips. It now fetches 16 at once.
+- The node that compares file lists fetched them one after another, which is 256 round trips. With 16 at once, listing takes 0.5 to 0.6 s on real machines, where it took 0.9 to 1.2.
 
 ## The floor, and what is next
 

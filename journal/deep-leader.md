@@ -27,3 +27,4 @@ With 30 versions the leader's peak was 3.0 GiB. It counts 4.1 GiB for them, agai
 One entry in the index for all of a holder's deltas of a night would save much of that.
 
 The leader's longest step grew with the versions, to 3 s during a night and 5.8 s between nights. Between nights it also used a quarter of a core.
+The rebalancer now walks each chain of deltas once. Up to the ninth version the longest step between nights was then 2.8 s in place of 3.9, but the load varied, and the run was not repeated to its end.

@@ -181,15 +181,9 @@ unsigned Scheduler::update_slots(const SourceSet& source_set) const {
   const uint64_t usual = job_.range_slots;
   const uint64_t most =
       std::max(usual, std::min<uint64_t>(load_.size() / 4, most_open_ranges(job_.memory_bytes)));
-  if (has_only_changes(job_, source_set)) {
-    const uint64_t node_bytes = plan_.changed_bytes() / load_.size();
-    const uint64_t slots = node_bytes <= job_.memory_bytes / 64 ? most_open_ranges(job_.memory_bytes) : most;
-    // If the keys outweigh a second round of calls, a third is kept back for a slow holder's partners to
-    // take.
-    const bool takes_two_rounds = node_bytes >= std::max<uint64_t>(16 << 20, load_.size() * (64 << 10));
-    const uint64_t first_round = std::max(usual, 1 + (2 * ranges_.size() / (3 * load_.size())));
-    return static_cast<unsigned>(takes_two_rounds ? std::min(slots, first_round) : slots);
-  }
+  const bool is_small = plan_.changed_bytes() / load_.size() <= job_.memory_bytes / 64;
+  if (has_only_changes(job_, source_set))
+    return is_small ? most_open_ranges(job_.memory_bytes) : static_cast<unsigned>(most);
   // Small tables fit the workers' own memory. Large ones borrow the sort's, and so do most among many nodes.
   const uint64_t table_bytes = BaseMatcher::kBytesPerKey * base_keys_ / ranges_.size();
   if (table_bytes <= job_.memory_bytes / 8 / usual && load_.size() / 8 <= usual) return job_.range_slots;
