@@ -1,11 +1,12 @@
 """Faults while sources are open, so that the exchange overlaps the sort, and between a sort's stages."""
 
 import contextlib
+import mmap
 import time
 from random import Random
 
 from .client import Client
-from .faults import Fault, cut_off, fill_disk, kill_node, pause_node, power_loss_everywhere, strike
+from .faults import Fault, cut_off, fill_disk, kill_node, pause_node, power_loss_everywhere, recorded, strike
 from .inputs import Recipe, make_keys
 from .nemesis import caught_at
 from .record import PROGRESS_LIMIT_S, await_true
@@ -84,6 +85,27 @@ def restarts_between_stages(bed: Testbed, client: Client) -> None:
     expect_table(client, "t", job)
 
 
+def mapped_write_between_stages(bed: Testbed, client: Client) -> None:
+    """The first stage ends within the second file, which is then rewritten under its old times."""
+    recipe: Recipe = ("url", 1, 40 << 20)
+    origin, folder = follower(bed), client.folder_of(recipe)
+    with held([origin], f"read {folder}"):
+        options = "--nodes", origin.name, "--detach"
+        job = client.submit("t", recipe, "local", *options, holders=[origin], changes=("doubled",))["job"]
+        await_true(origin.disk.sprung, "the sort to begin")
+        time.sleep(58)
+    time.sleep(0.02)
+    with held([origin], MAGIC), recorded(bed, "mapped_write", [origin.machine]):
+        await_true(origin.disk.sprung, "the first stage to be read")
+        with max(folder.iterdir()).open("r+b") as file, mmap.mmap(file.fileno(), 0) as view:
+            view[:] = view[:].replace(b"host", b"HOST")
+    client.must_succeed = False
+    verdict = client.job("wait", job)
+    expect(verdict["code"] == 0 or f"{file.name} changed" in verdict["errors"], verdict["errors"])
+    if verdict["code"] == 0:
+        expect_table(client, "t", job)
+
+
 FAULTS = (kill_node, pause_node, cut_off, fill_disk, power_loss_everywhere)
 # A job fails if the only node with some input has no room to sort it.
 CASES = {
@@ -95,3 +117,4 @@ CASES = {
     for fault in FAULTS
 }
 CASES |= {"overlapped_stages": restarts_between_stages, "overlapped_reading": lost_while_reading}
+CASES["overlapped_mapped_write"] = mapped_write_between_stages

@@ -4,13 +4,13 @@
 
 namespace prefixsort {
 
-std::string find_damaged_object(const JobFiles& files, const Ids& sources) {
-  std::map<uint64_t, pb::ObjectShare> sums;
+std::string find_damaged_object(const JobFiles& files, const Ids& sources, bool is_local) {
+  std::map<std::pair<NodeId, uint64_t>, pb::ObjectShare> sums;
   bool rests_on_sums = false;
   for (const uint64_t source : sources) {
     rests_on_sums |= files.sources.at(source).read_ranges_once();
     for (const auto& [position, share] : files.sources.at(source).object_shares()) {
-      pb::ObjectShare& sum = sums[position];
+      pb::ObjectShare& sum = sums[{is_local ? origin_of(source) : 0, position}];
       sum.set_bytes(sum.bytes() + share.bytes());
       sum.set_digest(sum.digest() + share.digest());
       if (share.has_whole()) *sum.mutable_whole() = share.whole();

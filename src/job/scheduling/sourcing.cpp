@@ -88,12 +88,13 @@ SourceSet Sourcing::line_up(Ids sources) const {
 }
 
 void Sourcing::adopt(Ids sources) {
-  if (const std::string object = find_damaged_object(job_.files, sources); !object.empty()) {
+  if (const std::string object = find_damaged_object(job_.files, sources, splits_.local()); !object.empty()) {
     if (!std::exchange(job_.doubts_ranges, true)) return look_again();
     job_.failure = fmt::format(
         "{} was damaged on its way from the server: the ranges that the nodes read differ from the whole; "
         "check each node's network and any cache",
         object);
+    if (!object.starts_with("s3://")) job_.failure = object + " changed while it was being read";
     return;
   }
   source_set_ = line_up(sources);

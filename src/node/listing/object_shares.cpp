@@ -3,6 +3,14 @@
 #include "input/file_digest.h"
 
 namespace prefixsort {
+namespace {
+
+// A compressed file is read at once, by the stage that has its start.
+bool may_blend(const InputFile& file) {
+  return file.may_change_unseen() && file.compression() == Compression::kNone;
+}
+
+}  // namespace
 
 void note_object_shares(const Listing& files, const pb::SortSplits& command, const pb::FileDigests& read,
                         const Task& task, pb::SourceMetadata& metadata) {
@@ -13,14 +21,15 @@ void note_object_shares(const Listing& files, const pb::SortSplits& command, con
   const ListedPieces pieces = files.pieces(split.numbers, split.count);
   while (const std::optional<ListedPiece> piece = pieces()) {
     const ListedFile& file = piece->file;
-    if (piece->is_whole() || !is_s3_url(file.path)) continue;
-    const auto [entry, is_new] = metadata.mutable_object_shares()->insert({file.position, {}});
-    pb::ObjectShare& share = entry->second;
+    if (piece->is_whole()) continue;
+    const bool is_object = is_s3_url(file.path);
+    if (!is_object && (command.input_kind() != pb::INPUT_LOCAL || !may_blend(files.open(*piece).file)))
+      continue;
+    pb::ObjectShare& share = (*metadata.mutable_object_shares())[file.position];
     share.set_bytes(share.bytes() + std::min(piece->end, file.bytes) - piece->begin);
-    if (!is_new) continue;
     const Hash128 digest = to_hash(digests.files().at(file.position).digest());
     share.set_digest(static_cast<uint64_t>(digest));
-    if (piece->begin > 0) continue;
+    if (is_object ? piece->begin > 0 : piece->end < file.bytes) continue;
     const auto open = [&] {
       InputFile object = files.open(*piece).file;
       object.stop_by([&] { task.check(); });
