@@ -19,6 +19,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [field-codec](field-codec.md) | A codec for blocks of CDX lines |
 | [many-origins](many-origins.md) | How to pack the small slices of a thousand origins |
 | [before-the-exchange](before-the-exchange.md) | Shortening the time in which links wait for the sort and the plan |
+| [sending-while-sorting](sending-while-sorting.md) | A job is planned once its input is read, and a long sort goes in stages |
+| [runs-in-wire-form](runs-in-wire-form.md) | An origin deals keys into buckets, and writes one packed run that is served as stored |
 | [full-links](full-links.md) | A window on each owner's calls keeps thin links full without overflowing their queues |
 | [deep-queues](deep-queues.md) | A process limits how much of its link's time its bytes may fill |
 | [busy-cores](busy-cores.md) | Cheaper codecs take over when the cores are the limit |
@@ -34,6 +36,9 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [roofline](roofline.md) | The least CPU that a first night can take, pass by pass |
 | [first-night-roofline](first-night-roofline.md) | One round for CDX lines, one text model a job, and packing on thin links with `--optimize cpu` |
 | [network](network.md) | Who pays for a handshake, and TLS records of our own for small idle connections |
+| [large-nodes](large-nodes.md) | What was serial on eight cores, and what a job costs beside its passes |
+| [starved-nodes](starved-nodes.md) | Ranges that begin together all seem late, so close races wait |
+| [two-hops](two-hops.md) | Groups could gain half a second on a small night; modelled, not built |
 
 ## Later nights and copies
 
@@ -45,6 +50,9 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [unsorted-nights](unsorted-nights.md) | A rewritten night sifts its input by kept hashes while keys stay on their nodes, and sorts otherwise; binning gains little |
 | [starved-updates](starved-updates.md) | Updates leave enough of the bound for their ranges to be sorted by heads |
 | [shared-calls](shared-calls.md) | A holder opens many updates, and their requests share calls |
+| [bundled-commands](bundled-commands.md) | The leader calls nodes, not ranges |
+| [small-merges](small-merges.md) | A merge of a few keys calls only their holders, and writes only their lines of the manifest |
+| [appends](appends.md) | Posts are committed in groups as small merges, and each only once |
 | [removal-lists](removal-lists.md) | A merge's long list goes only to the holders of each range |
 | [takedowns](takedowns.md) | A takedown is a record that readers and later jobs obey |
 | [stored-copies](stored-copies.md) | A file is damaged only if its own bytes fail a fresh look |
@@ -65,6 +73,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [packed-tails](packed-tails.md) | A learned code for the fields of index lines |
 | [tails-on-the-wire](tails-on-the-wire.md) | Owners store the tails that origins packed |
 | [key-file-5](key-file-5.md) | The two-level index, deltas as edits, and a night by seeks |
+| [vector-model](vector-model.md) | The text model codes in 32 vector lanes |
+| [owners-passes](owners-passes.md) | Slices stay packed while they merge, and a segment's digest comes from its proof |
 | [check-by-age](check-by-age.md) | The scrubber's pace, and why a merge may skip its base |
 | [checking-the-new-form](checking-the-new-form.md) | The promises under faults, on files with models and packed tails |
 
@@ -85,6 +95,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | Entry | Decision |
 |---|---|
 | [input](input.md) | Each node lists files for itself, and checks input roots on the open file |
+| [sharing-input](sharing-input.md) | Borders between shares move to the ends of files that are dear to cut |
 | [s3](s3.md) | A small S3 client of our own, and exports that nodes write into a draft |
 | [input-formats](input-formats.md) | Files that are not lines of keys are refused, not converted |
 | [inflate](inflate.md) | gzip is unpacked by a decoder of our own, several files at once |
@@ -97,6 +108,10 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [uploads](uploads.md) | Chunks are finished and sent one after another, and an HTTP body is stored as it arrives |
 | [client-descriptors](client-descriptors.md) | A client keeps its connections within half of its limit on open files |
 | [serving](serving.md) | Look-ups and downloads take turns apart, so one cannot starve the other |
+| [read-leases](read-leases.md) | Nodes answer look-ups without the leader, under a lease from the keepers |
+| [short-lookups](short-lookups.md) | What shortened a look-up's path, and put it ahead of jobs |
+| [cdx-seeks](cdx-seeks.md) | The last and the closest captures are found by seeks, with the answers of a scan |
+| [views](views.md) | Readers merge a view's tables, from versions that were current together |
 | [storing-changes](storing-changes.md) | A night stores deltas rather than rewriting, and readers merge them |
 | [start-up](start-up.md) | What makes a new process start sooner |
 
@@ -107,6 +122,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [catalog](catalog.md) | Keepers sync each write beside etcd, which can lose one |
 | [going-back-in-time](going-back-in-time.md) | Quorums that survive one restored machine, and why three machines must wait |
 | [changing-a-cluster](changing-a-cluster.md) | Replacing keepers, passing on the cluster file and rotating secrets while it runs |
+| [tokens](tokens.md) | Tokens with one right are kept as hashes among the agreed secrets |
 | [noticing-silence](noticing-silence.md) | The leader finds failures by listening and doubts itself first; pins age only while it serves |
 | [full-disks](full-disks.md) | Reserve files let `rm` work on full disks |
 | [memory-overruns](memory-overruns.md) | Three ways past `--memory`, and their fixes |
@@ -123,10 +139,13 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [three-terabytes](three-terabytes.md) | Runs on up to a thousand machines, and why keys go whole there |
 | [three-nights](three-nights.md) | Three nights on 272 and 400 machines, the loss of a rack, and why 1,000 did not commit |
 | [eight-hundred](eight-hundred.md) | Three nights of 3 TB on 800 machines, and where their time went |
+| [real-256](real-256.md) | First nights, small nights and look-ups on 256 machines, after the redesigns |
 | [a-smaller-leader](a-smaller-leader.md) | What left `job` and `leader`, and which rules could not |
 | [what-leading-costs](what-leading-costs.md) | The leader's calls, connections and CPU, from 16 to 10,000 simulated nodes |
+| [deep-leader](deep-leader.md) | The leader of 135 TB with 30 versions, in simulation |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | The fixes after 0.6.0, timed beside it |
 | [release-0.6.0](release-0.6.0.md) | Release 0.6.0 beside 0.4.0, and which targets it meets |
 | [release-0.5.0](release-0.5.0.md) | Release 0.5.0 beside 0.4.0, and which targets it meets |
 | [release-0.4.0](release-0.4.0.md) | Release 0.4.0 beside 0.3.0, and which targets it meets |
