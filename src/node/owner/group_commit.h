@@ -1,13 +1,15 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <future>
 #include <map>
 #include <mutex>
 #include <span>
 #include <utility>
+#include <vector>
 
-#include "base/workers.h"
+#include "base/error.h"
 
 namespace prefixsort {
 
@@ -37,7 +39,6 @@ class GroupCommit {
 
     // Returns once some member's `commit` has taken the item, and throws what that throws.
     void join(Item& item, uint64_t bytes, const std::function<void(std::span<Item* const>)>& commit) {
-      std::optional<Workers::Waiting> waiting(std::in_place);  // so that queued work can join too
       std::unique_lock lock(groups_.mutex_);
       invariant(std::exchange(is_expected_, false), "a ticket is used once");
       const std::shared_ptr<Group> group = groups_.group_with_room(key_, bytes);
@@ -50,10 +51,7 @@ class GroupCommit {
         group->is_closed = true;
       }
       lock.unlock();
-      if (leads) {
-        waiting.reset();
-        group->step([&] { commit(group->items); });
-      }
+      if (leads) group->step([&] { commit(group->items); });
       done.get();
     }
 
