@@ -8,6 +8,10 @@
 namespace prefixsort {
 namespace {
 
+// Each compaction holds several keys of every layer, so they take turns. A commit's goes first.
+std::mutex one_at_a_time;
+std::atomic<unsigned> commits_waiting = 0;
+
 // Returns whether it has succeeded.
 bool attempt(const std::function<void()>& work) {
   try {
@@ -35,8 +39,9 @@ void replace(Store& store, const FileKey& key, const std::function<void(const Se
 }
 
 void flatten_layer(NodeContext& node, const FileKey& key) {
-  // Or each try would fill the disk, and fail the commits that run beside it.
   const LayerStack stack = node.store.stack_of(key);
+  if (stack.size() == 1) return;
+  // Or each try would fill the disk, and fail the commits that run beside it.
   const uint64_t key_bytes =
       sum_of(stack, &LayerFigures::stored_bytes) / (1 + sum_of(stack, &LayerFigures::own_keys));
   if (std::filesystem::space(node.store.scratch()).available < key_bytes * stack.back().keys)
@@ -88,8 +93,9 @@ void limit_layers(NodeContext& node, const pb::FileName& name) {
   };
   attempt([&] {
     if (name.kind() != pb::KIND_SEGMENT || fits() || node.store.info(name).segment().change().none()) return;
-    static std::mutex one_at_a_time;  // each takes that much memory too
+    ++commits_waiting;
     const std::lock_guard turn(one_at_a_time);
+    --commits_waiting;
     merge_layers(node.store, key, false);
     if (!fits()) merge_layers(node.store, key, true);
     if (!fits()) flatten_layer(node, key);
@@ -116,11 +122,12 @@ bool Compactor::pass() {
   const int64_t stale_ms = steady_ms() + std::max<int64_t>(1000, 20 * (steady_ms() - began_ms));
   bool put_off = false;
   for (const Compaction& one : plan) {
-    if (!one.is_urgent && node_.tasks.count() > 0) {
+    if (commits_waiting > 0 || (!one.is_urgent && node_.tasks.count() > 0)) {
       put_off = true;
       continue;
     }
     const auto work = [&] {
+      const std::lock_guard turn(one_at_a_time);
       one.flattens ? flatten_layer(node_, one.layer) : merge_layers(node_.store, one.layer, false);
     };
     if (attempt(work) && steady_ms() > stale_ms) return true;
