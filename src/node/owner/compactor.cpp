@@ -38,7 +38,8 @@ void replace(Store& store, const FileKey& key, const std::function<void(const Se
   store.publish(draft.path(), name, {.replaces = true, .reads_back = true});
 }
 
-void flatten_layer(NodeContext& node, const FileKey& key) {
+// Trying other models takes time and memory, which a commit cannot spare.
+void flatten_layer(NodeContext& node, const FileKey& key, bool tries_models) {
   const LayerStack stack = node.store.stack_of(key);
   if (stack.size() == 1) return;
   // Or each try would fill the disk, and fail the commits that run beside it.
@@ -47,7 +48,9 @@ void flatten_layer(NodeContext& node, const FileKey& key) {
   if (std::filesystem::space(node.store.scratch()).available < key_bytes * stack.back().keys)
     fail(Fault::kDisk, "the disk has no room to rewrite {}", node.store.path_of(to_name(key)).string());
   replace(node.store, key, [&](const Segment& segment, File out) {
-    flatten(segment, node.rewrite_models.choose(stack[0].key, segment), medium_of(std::move(out)), [] {});
+    const auto model =
+        tries_models ? node.rewrite_models.choose(stack[0].key, segment) : segment.bottom().key_model();
+    flatten(segment, model, medium_of(std::move(out)), [] {});
   });
 }
 
@@ -98,7 +101,7 @@ void limit_layers(NodeContext& node, const pb::FileName& name) {
     --commits_waiting;
     merge_layers(node.store, key, false);
     if (!fits()) merge_layers(node.store, key, true);
-    if (!fits()) flatten_layer(node, key);
+    if (!fits()) flatten_layer(node, key, false);
   });
 }
 
@@ -128,7 +131,7 @@ bool Compactor::pass() {
     }
     const auto work = [&] {
       const std::lock_guard turn(one_at_a_time);
-      one.flattens ? flatten_layer(node_, one.layer) : merge_layers(node_.store, one.layer, false);
+      one.flattens ? flatten_layer(node_, one.layer, true) : merge_layers(node_.store, one.layer, false);
     };
     if (attempt(work) && steady_ms() > stale_ms) return true;
   }
