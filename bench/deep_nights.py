@@ -9,8 +9,7 @@ from bench.rig.answers import add_up, check_parts, summarize
 from bench.rig.product import TABLE, Product, ProductOptions, start_product
 from bench.rig.shell import BUILD, BenchError, run
 from bench.rig.workload import Workload
-from bench.small_merges import NODES, counters, generate, io_bytes
-from bench.year_of_nights import await_quiet
+from bench.small_merges import NODES, await_quiet, counters, generate, io_bytes
 
 MEMORY_BYTES = 64 << 20
 

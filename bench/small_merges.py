@@ -44,6 +44,13 @@ def run_job(product: Product, verb: str, folder: Path, *options: str) -> list[fl
     return costs
 
 
+def await_quiet(product: Product) -> None:
+    """Until no node has stored a file for longer than a compactor rests."""
+    listing, files = f"cd {product.work}; ls -isR n*/data n*/scratch n*/hashes; :", None
+    while files != (files := run(["sh", "-c", listing])):
+        time.sleep(1.2)
+
+
 def print_medians(what: str, runs: list[list[float]], keys: int = 0) -> None:
     seconds, cpu, read = (statistics.median(each[at] for each in runs) for at in range(3))
     each = f", {cpu * 1e6 / keys:.0f} us a key" if keys else ""
@@ -66,6 +73,7 @@ def built_table(
         for done in range(4 * DAY_BYTES, size, DAY_BYTES):
             given += generate(binary, keys, min(DAY_BYTES, size - done), 1000 + len(given))
             run_job(product, "merge", keys)
+        await_quiet(product)
         yield product, given
         reported = json.loads(report.read_text())["distinguishing_prefix_sum"]
         if check_parts(product.part_readers(), add_up(given), NODES) != reported:

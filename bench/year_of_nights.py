@@ -14,16 +14,9 @@ from bench.rig.answers import add_up
 from bench.rig.product import TABLE, Product
 from bench.rig.shell import BenchError, run
 from bench.rig.traffic import cpu_seconds
-from bench.small_merges import add_options, built_table, generate, io_bytes, run_job
+from bench.small_merges import add_options, await_quiet, built_table, generate, io_bytes, run_job
 
 LOOK_UPS = 3000
-
-
-def await_quiet(product: Product) -> None:
-    """Until no node has stored a file for longer than a compactor rests."""
-    listing, files = f"cd {product.work}; ls -isR n*/data n*/scratch n*/hashes; :", None
-    while files != (files := run(["sh", "-c", listing])):
-        time.sleep(1.2)
 
 
 def look_up_us(product: Product, keys: list[bytes]) -> float:
@@ -51,7 +44,6 @@ def measure(options: argparse.Namespace, size: int, work: Path) -> None:
     with built_table(options, size, work) as (product, given):
         keys = [line for reader in product.part_readers()[::3] for line in run(reader).encode().split()[::97]]
         keys = [key for key in keys if len(key) < 1000]
-        await_quiet(product)
         first, stored, written = add_up(given), sum(product.disk_bytes()), io_bytes(product, "write_bytes")
         nights, look_ups, disk = [], [], []
         for night in range(options.nights):
