@@ -159,3 +159,8 @@ is named in `unknown`, and is credited with what it saved or what others receive
 
 `tests/test_bound.py` checks D and the bound on hostile keys, and `tests/test_honesty.py` the counters against the kernel.
 `python3 -m tests.faults audit_ no_crash_` does both under each kind of fault.
+
+## Merges, in short
+
+A merge keeps its table's ranges, and a few new keys may prove too little of D to pay for those. The table's holders then prove the prefixes of the keys that stay, which after a removal
+takes a pass over some of them. If too little D is left even so, as when nearly all is removed, the merge joins ranges and rewrites the table.

@@ -84,3 +84,7 @@ each, on a shared 32-core machine whose load was not the same:
 |---|---|---|---|---|
 | Before | 90 to 101 | 19.1 s | 10.8 s, two elections | 3,958 |
 | After | 64 | 4.9 s | 6.1 s, one election | 0 |
+
+## Why the leader checks etcd
+
+etcd does not check its own database, so each write stores a digest of all records, which a leader compares. Members that have run for 30 s with none serving keep their files as `member.old`, and found a new etcd.

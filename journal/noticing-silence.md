@@ -83,3 +83,8 @@ On 272 real one-core machines, a first, a rewritten and two appended nights lost
 Fault seeds 420 and 777 of 0.4.0 reset connections at random. A node whose connection had just been reset was down at the verdict, and was named as crashed.
 Now the report waits until such a node either returns or has been silent for the whole limit. The commit does not wait. Both seeds passed in one run each, but a seed does not fix the timing of its
 faults. So `DownAtTheVerdict` in `src/simulation/recovery_test.cpp` forces the moment, for a node that is reset, one that stays away and one that restarts.
+
+## The rule in short
+
+The leader finds failures only by listening. Any request or reply proves that a node lives, and heartbeats thin out to 80 a second in all. A node that it has not heard for 4 s, or 17 s among 800, is *lost*. So is one that its calls cannot reach for that long, even through other nodes, and one whose work fails while only its replies arrive.
+The leader doubts itself first. Time in which its own thread or network was behind does not count, and if it or many nodes have lately run late, it waits up to 16 s longer.

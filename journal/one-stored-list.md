@@ -96,3 +96,26 @@ Two gaps stay as limits. A file that no walk shows looks like an arrival. A fres
 
 With `--local` and 100,000 files that all four nodes see, a job took 8.0 and 8.2 s (0.7.0: 7.0 and 7.3). The one node that reads used 8 s of CPU, and those that only list about 1 s each.
 The kernel had 77% of the samples, and no function of ours had 1%, so nothing was changed.
+
+## The rules in short
+
+With `--shared`, every machine lists the files, and again if some arrive meanwhile, because any mount or cache may be stale. No majority decides. One machine makes the list, and the others check it:
+
+| A machine that | Then |
+|---|---|
+| Lists all those files too, and has seen no other | Agrees |
+| Lacks a listed file | Leaves its share to the rest |
+| Has a file that the list lacks, but sees an older state of that folder | Leaves its share to the rest |
+| Has such a file otherwise, or shows that a listed one was deleted | Objects, and makes the next list |
+| Fails, hangs, or takes 20 s more than eight times as long as most | Is passed over, unless it has objected |
+
+An older state counts only if both machines see that same folder and one same file in it, so a copy or a bare mount point proves nothing. In S3, machines ask for the object itself.
+
+The list stands once no machine objects, at least two agree, and those are most of the running machines. If that has not happened after `--patience`, the job fails:
+
+    n0 and n2 differ on /data/cdx/old.gz, and nothing proves which is right; check their mounts and caches, ...
+
+With `--local`, nothing is sorted until every node has listed its files. They then list again, until no file has left any node, so a file that is moved between nodes is read once.
+
+One node compares the identities of all files. A node whose files are all read by earlier nodes reads none, as when all see one folder. If it shares only some, the job fails.
+So it does if a file on FUSE has the path, size, times and first and last 4 KiB of another node's, and yet may be a copy.

@@ -72,3 +72,20 @@ The default is 80 ms or 16 replies, because the larger window bought its 1.5% wi
 - **Origins that remember nothing.** A slice that fits one reply leaves no session, and on URLs among many nodes most do. Heads, ties and tails still keep one.
 - **Keeping the other origins' slices** when one source is replaced. The range starts again.
 - **One window.** There are two, one for each direction. The sender's is what keeps heartbeats moving while a node serves many owners and mirrors.
+
+## The rules of the exchange
+
+Every range needs every origin, and among 800 some are always slow. The exchange follows these rules, most of them in `src/exchange/owner/puller.h`:
+
+| Rule | Why |
+|---|---|
+| Owners pull in small pieces, and one window limits what a node has asked for | A full queue loses packets, and delays what that node sends too |
+| A late origin is asked for no further slice until it has answered | More work would make it later |
+| A range that waits for a few origins stays packed, and its owner starts another | A paused origin then delays only its own slices |
+| Small requests to one origin share a call | On a virtual machine a call costs over a millisecond of CPU, whatever its size |
+| A pair of nodes keeps its connections until TCP gives them up | Testing a path with new connections overloads the slow node |
+| If a peer is silent while a third node hears it, calls go through that node. The direct call stays open, unless it is for tails or the bound has plenty to spare | A short cut then discards nothing |
+| A node has at most half a second of its link's bytes under way, or 2 ms while it serves look-ups. Each host of clients is counted apart | Heartbeats and look-ups get through a full link |
+
+Each round waits for the slowest origin. So whole keys come first, except in a job of at most 24 origins and 32 MB a node. There heads leave more of the bound to pay for faults.
+Where the bound allows, a CDX line's head ends with its timestamp, as in a stored block.

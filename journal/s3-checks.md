@@ -65,3 +65,16 @@ Still refused, and known of no server: an empty object's MD5 on one with bytes, 
 
 **The replaced cases.** `s3-made-up-etag-of-parts-fails-job` is as strict as it can be. Its ETag *is* an MD5, of the parts' made-up ETags, and S3 has no request that gives those once the upload is complete.
 `s3-lasting-damage-without-checksum` rightly demands the warning, but it and its siblings took any failure for a refusal. A failure must now name the object as damaged.
+
+## The rule in short
+
+A proxy or cache may spoil bytes, even behind TLS. So each object is compared with the hashes that the server states for it, of the whole or of the parts that it was uploaded in:
+
+- **Its checksum:** CRC32, CRC32C, CRC64NVME, MD5, SHA-1, SHA-256, SHA-512, XXHash64, XXHash3 or XXHash128. AWS gives one to each new object.
+- **Its ETag,** if that is made of MD5s. It is not if it is all zeros, or the object has a KMS key, or encrypted parts on a server other than AWS. On MinIO, an ETag with the form of a random UUID counts only if it matches. So does one that lacks its `-N` although the server tells of several parts.
+
+| If | Then |
+|---|---|
+| One matches | The object is sound |
+| None matches | The node tries again. Damage that lasts fails the job, which names the object |
+| There is none, or the parts' sizes can be neither learnt nor guessed | The object is *unchecked*: two reads of it must be alike, and the job warns |

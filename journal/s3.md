@@ -75,3 +75,11 @@ A thread that exports to S3 waits for each upload, and does not compress meanwhi
 
 Lines of 40 KB took a node of 64 MiB to 84 MiB, with ZipNum blocks of up to 32 MiB. The nodes' blocks now end at a 32nd of a writer's
 share of memory.
+
+## Rules of other servers
+
+| Server | Its rule | What nodes do |
+|---|---|---|
+| Cloudflare R2 | All parts of an upload but the last have one size | They use 8 MiB, or more for a file of over 39 GiB of keys |
+| Cloudflare R2 | It unpacks an object that has `Content-Encoding: gzip` | They ask again for the stored bytes |
+| Backblaze B2, and servers that ignore `If-None-Match` | No conditional PUT | Of two exports to one target, the one that alone has a claim under `.TARGET.prefixsort-drafts/claims/` wins. If an export dies just then, another is refused, with the name of the claim to delete |

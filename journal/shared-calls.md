@@ -45,3 +45,9 @@ On 32 real machines an appended night took 8.3 s, where it had taken 10.7 s, and
 The rewritten night should have needed a quarter of those messages. Its logs show about five ranges open at a time, and out of step. Two causes were found
 by reading the code. A table that fitted a worker's own memory stayed on one of five workers, and the 2.4 s ran from each request, though many tables take longer to build. Both
 have been changed, and neither change has been timed at that size. The appended night raced 221 ranges in vain.
+
+## The calls with bundles
+
+One call gives a holder up to 64 ranges, as memory allows, and one call to each node carries its requests for all of them. An update that is ready waits for the others
+while they keep the cores busy, unless none has got ready for 2.4 s. Deltas of up to 64 KB then share one call to each second holder, and one [file](../docs/formats.md#bundles) on each.
+A `merge` of no more keys than the table has ranges calls only the holders that get some.

@@ -11,7 +11,7 @@ Found by reading each use of the wall clock, to settle whether a step breaks a p
 | A mirror yields to jobs for ten minutes | **It yielded for as long as the step.** The leader now also counts on its steady clock |
 | Which old reports are abridged first, when idle nodes flatten layers, durations in reports | The order, the moment or the figure is off |
 | S3's signatures | The server may refuse them, which fails the job |
-| Changes to input | [The clocks must agree](../docs/input.md). Not examined here |
+| Changes to input | [The clocks must agree](../../docs/input.md). Not examined here |
 
 **Tests.** The cases `clock-step-back-hides-failed-job` and `clock-step-back-delays-mirror`.
 

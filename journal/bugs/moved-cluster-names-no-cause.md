@@ -12,7 +12,7 @@ The first guess was that etcd's files list the old peers. But etcd now begins ag
 
 ## The fix
 
-Nodes cannot issue a certificate, since the authority's key is not on the hosts. So when etcd does not answer and most of its hosts are not in the certificate, commands say that, and give the steps of [a move](../docs/backup.md#moving-to-new-hosts).
+Nodes cannot issue a certificate, since the authority's key is not on the hosts. So when etcd does not answer and most of its hosts are not in the certificate, commands say that, and give the steps of [a move](../../docs/backup.md#moving-to-new-hosts).
 
 ## Tests
 

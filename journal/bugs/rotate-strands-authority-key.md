@@ -6,6 +6,6 @@ Found by a tester, a model.
 
 **Cause.** `renew_authority` renamed over the path without following the link.
 
-**Fix.** It writes behind the link. Only that is fixed: a separate copy of the key still goes stale, so [the manual](../docs/backup.md) now says to copy it again after a rotation. Its cost was not timed.
+**Fix.** It writes behind the link. Only that is fixed: a separate copy of the key still goes stale, so [the manual](../../docs/backup.md) now says to copy it again after a rotation. Its cost was not timed.
 
 **Test.** The case `rotate-strands-authority-key`, which failed before the fix and holds after it.

@@ -1,6 +1,6 @@
 # A `--local` job waited for ever for a node that could not be dialled
 
-Found by a tester (a model). It outlived [an earlier fix](undiallable-node-costs-40s.md).
+Found by a tester (a model). It outlived [an earlier fix](undiallable-node-costs-a-job.md).
 
 **How it showed.** A follower dropped all packets to its port. After 85 s a job with `--patience 5s` still ran and named no cause, and the node was shown as up.
 
