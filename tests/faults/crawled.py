@@ -78,7 +78,7 @@ def find_wrong(
             is_hidden = any(add.end < one.start and one.end < lift.start for add, lift in hiding)
             if is_hidden or gone_by < one.start:
                 return one
-        elif there_by < one.start:
+        elif there_by <= one.start:
             if any(post.start < wipe.end and wipe.start < one.end for wipe in wipes):
                 gone_by = min(gone_by, one.end)
             elif not any(add.start < one.end and one.start < lift.end for add, lift in hiding):
@@ -124,7 +124,7 @@ class Crawl:
             connection.close()
             time.sleep(0.1)
             return 0, ""
-        allowed = (200, 503, 404) if "/brief" in path and body is None else (200, 503)
+        allowed = (200, 503, 404 if body is None else 409) if "/brief" in path else (200, 503)
         expect(response.status in allowed, f"{path} got {response.status} from {node.name}: {text}")
         return response.status, text
 
@@ -143,12 +143,15 @@ class Crawl:
         path = f"/v1/tables/{table}/append" + ("" if way == "no id" else f"?request_id={number}")
         while not self.over.is_set():
             if way == "command":
-                is_done = self.command("append", table, "--request-id", number, text=text).returncode == 0
+                done = self.command("append", table, "--request-id", number, text=text)
+                status = 409 if "was discarded" in done.stderr else 503 if done.returncode else 200
             else:
                 node = dice.choice(self.bed.nodes)
-                is_done = self.call(node, "/outback/outback" if way == "outback" else path, text)[0] == 200
-            if is_done:
+                status = self.call(node, "/outback/outback" if way == "outback" else path, text)[0]
+            if is_done := status in (200, 409):
                 self.confirm(number)
+            if status == 409:  # so a wipe must explain it, and no later read may give it
+                self.sightings[number].append(Sighting(self.now(), self.now(), "a", False, "its repeat"))
             if is_done or way == "no id":
                 return self.look_up(dice, dice.choice(self.bed.nodes), number)
             self.counts["repeated posts"] += 1
