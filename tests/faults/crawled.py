@@ -28,6 +28,8 @@ from .scenarios import Scenario, expect
 from .seeded import await_keepers, lose_power_and_machine
 from .testbed import Node, Testbed
 
+SEEDS = range(1, 49)
+RESTORING_SEEDS = SEEDS[40:]  # in which a keeper goes back in time
 HOSTS = "amz"
 HIDDEN_HOST = "m"  # in `live`, from time to time
 TABLES = ("live", "outback", "brief")  # the view has the first two, and the last is often emptied
@@ -298,11 +300,16 @@ class Crawl:
 def crawled(seed: int) -> Scenario:
     def strike_in_turn(bed: Testbed, client: Client, crawl: Crawl) -> None:
         dice = Random(seed)
-        for fault in dice.sample(FAULTS, 6):
+        chosen, restored = dice.sample(FAULTS, 6), bed.keepers[seed % len(bed.keepers)]
+        if seed in RESTORING_SEEDS:
+            faults.back_up(bed, restored.machine)
+            chosen[1::2] = faults.RESTORING
+        for fault in chosen:
             crawl.await_progress()
             if crawl.over.is_set():
                 return
-            with faults.strike(bed, fault, dice.choice((bed.leader(), dice.choice(bed.nodes))), dice):
+            victim = dice.choice((bed.leader(), dice.choice(bed.nodes)))
+            with faults.strike(bed, fault, restored if fault in faults.RESTORING else victim, dice):
                 time.sleep(dice.choice((1, 3, 8)))
             client.await_everyone()
             await_keepers(bed, client)
@@ -331,6 +338,5 @@ def crawled(seed: int) -> Scenario:
     return play
 
 
-SEEDS = range(1, 41)
 CASES: dict[str, Scenario] = {f"crawled_{seed:02}": crawled(seed) for seed in SEEDS}
 CLUSTERS = {f"crawled_{seed:02}": ((4, 4), (5, 5), (3, 3), (7, 7))[seed % 4] for seed in SEEDS}
