@@ -48,7 +48,7 @@ std::string_view own_field_name(std::string_view name) {
 Json outback_field(const CdxLine& line, std::string_view name) {
   name = own_field_name(name);
   if (name == "range") fail(Fault::kUsage, "the field 'range' is not supported; ask for offset and length");
-  const std::string text = line.certain_field(name).value_or("-");
+  std::string text = line.certain_field(name).value_or("-");
   if (name == "digest") return text.substr(text.find(':') + 1);
   if (name != "timestamp" && name != "status" && !name.ends_with("length") && !name.ends_with("offset"))
     return text;
