@@ -192,23 +192,11 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
       return hand_over([&] { jobs_.run_of(call).ask_funds(request.ask_funds(), call); });
     case pb::Request::kCancelJob:
       return hand_over([&] { jobs_.cancel(request.cancel_job(), call); });
-    case pb::Request::kCheckVersion:
-      return answer([&] { tables_.check_version(request.check_version()); });
     case pb::Request::kListJobs:
       return answer([&] { return jobs_.list(); });
-    case pb::Request::kListTables:
-      return answer([&] { return list_tables(context_, tables_); });
-    case pb::Request::kOpenTable:
-      return answer([&] { return open_table(request.open_table()); });
-    case pb::Request::kOpenGroup:
-      return answer([&] { return view_group(context_, tables_, request.open_group()); });
     case pb::Request::kPin:
       jobs_.hear_loader(request.pin(), call);
       return answer([&] { pin(request.pin()); });
-    case pb::Request::kLocate:
-      return answer([&] { return locate_range(context_, tables_, request.locate()); });
-    case pb::Request::kLocateSpread:
-      return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
     case pb::Request::kGetBaseFiles:
       return answer(
           [&] { return jobs_.keep_base(request.for_load(), offer_base_files(request.get_base_files())); });
@@ -218,6 +206,27 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
       });
     case pb::Request::kLocateRemovals:
       return answer([&] { return locate_removals(context_, call->charge.job); });
+    default:
+      dispatch_table_request(request, call);
+  }
+}
+
+void LeaderMachine::dispatch_table_request(const pb::Request& request,
+                                           const std::shared_ptr<Incoming>& call) {
+  const auto answer = [&](const auto& work) { answer_or_refuse(*call, work); };
+  switch (request.body_case()) {
+    case pb::Request::kCheckVersion:
+      return answer([&] { tables_.check_version(request.check_version()); });
+    case pb::Request::kListTables:
+      return answer([&] { return list_tables(context_, tables_); });
+    case pb::Request::kOpenTable:
+      return answer([&] { return open_table(request.open_table()); });
+    case pb::Request::kOpenGroup:
+      return answer([&] { return view_group(context_, tables_, request.open_group()); });
+    case pb::Request::kLocate:
+      return answer([&] { return locate_range(context_, tables_, request.locate()); });
+    case pb::Request::kLocateSpread:
+      return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
     case pb::Request::kListVersions:
       return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
     case pb::Request::kRollback:

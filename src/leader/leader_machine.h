@@ -45,6 +45,7 @@ class LeaderMachine {
   void weigh_memory(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
   void dispatch(const pb::Request& request, const std::shared_ptr<Incoming>& call);
+  void dispatch_table_request(const pb::Request& request, const std::shared_ptr<Incoming>& call);
   pb::TableView open_table(const pb::OpenTable& request);
   void pin(uint64_t job);
   pb::BaseFiles offer_base_files(const pb::JobSpec& spec);

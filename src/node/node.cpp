@@ -375,8 +375,7 @@ void Node::sort(const Call& call, const pb::SortSplits& command, const std::shar
 }
 
 bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
-  const Charge charge = call->charge;
-  const uint64_t job = charge.job;
+  const uint64_t job = call->charge.job;
   switch (request->body_case()) {
     case pb::Request::kGetInventory:
       answer_inventory(call, request->get_inventory());
@@ -418,30 +417,6 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         });
       });
       return true;
-    case pb::Request::kProtect:
-      answer_on(
-          copies_, call,
-          [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
-            return protect_range(context_, charge, request->protect(), *task);
-          },
-          true, request->protect().target());
-      return true;
-    case pb::Request::kCopyFile:
-      answer_on(
-          copies_, call,
-          [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
-            return copy_stored_file(context_, charge, request->copy_file(), *task);
-          },
-          request->copy_file().is_repair(), request->copy_file().target());
-      return true;
-    case pb::Request::kRebuild:
-      answer_on(
-          ranges_, call,
-          [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
-            return rebuild_segment(context_, charge, request->rebuild(), *task);
-          },
-          true);
-      return true;
     case pb::Request::kTrainModels:
       answer_on(training_, call, [=, this, task = context_.tasks.add(job)] {
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
@@ -459,7 +434,32 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
 }
 
 bool Node::route_file_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  const Charge charge = call->charge;
   switch (request->body_case()) {
+    case pb::Request::kProtect:
+      answer_on(
+          copies_, call,
+          [=, this, task = context_.tasks.add(charge.job, request->protect().attempt())] {
+            return protect_range(context_, charge, request->protect(), *task);
+          },
+          true, request->protect().target());
+      return true;
+    case pb::Request::kCopyFile:
+      answer_on(
+          copies_, call,
+          [=, this, task = context_.tasks.add(charge.job, request->copy_file().name().id())] {
+            return copy_stored_file(context_, charge, request->copy_file(), *task);
+          },
+          request->copy_file().is_repair(), request->copy_file().target());
+      return true;
+    case pb::Request::kRebuild:
+      answer_on(
+          ranges_, call,
+          [=, this, task = context_.tasks.add(charge.job, request->rebuild().attempt())] {
+            return rebuild_segment(context_, charge, request->rebuild(), *task);
+          },
+          true);
+      return true;
     case pb::Request::kCheckFiles:
       answer_on(copies_, call, [=, this] { check_files(context_, request->check_files()); });
       return true;

@@ -112,6 +112,20 @@ Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& ta
                             .bytes_are_cheap = bytes_are_cheap});
 }
 
+LineReaderOptions reading_for_sort(const Limits& limits, const pb::SortSplits& command,
+                                   pb::InputSummary& summary) {
+  LineReaderOptions reading;
+  reading.max_window_bytes = limits.window_bytes;
+  reading.reads_ranges_once = command.reads_ranges_once();
+  if (command.skip_cdx_header()) {
+    reading.take_header = [&](std::string_view line) {
+      summary.set_header_lines(summary.header_lines() + 1);
+      summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
+    };
+  }
+  return reading;
+}
+
 // Each counts for half of the progress, and only the second for anything else.
 LineReaderOptions first_of_two_readings(NodeContext& node, const pb::SortSplits& command) {
   LineReaderOptions reading{.max_window_bytes = node.limits.window_bytes};
@@ -121,6 +135,23 @@ LineReaderOptions first_of_two_readings(NodeContext& node, const pb::SortSplits&
     return lines.size();
   };
   return reading;
+}
+
+// Leaves in `terms` what remains for the sort of the new keys.
+std::unique_ptr<Sieve> make_sieve(NodeContext& node, const Task& task, const KeptHashes& kept,
+                                  SortTerms& terms, const std::function<LineReader()>& read_first) {
+  const auto check = [&task] { task.check(); };
+  terms.expected_bytes /= 16;
+  if (const uint64_t bytes = Sieve::memory_bytes(kept.header().entries()); bytes <= node.limits.sieve_bytes) {
+    terms.memory_bytes -= bytes;
+    return std::make_unique<Sieve>(kept, check);
+  }
+  LineReader first = read_first();
+  auto sieve =
+      std::make_unique<Sieve>(kept, check, first, terms.memory_bytes, File::temporary(node.store.scratch()));
+  terms.memory_bytes -= terms.memory_bytes / 16;
+  terms.threads = 1;  // so that the lines come in the same order again
+  return sieve;
 }
 
 // Called once all is read. It checks the input, and says which splits and files that was.
@@ -145,15 +176,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                  const std::function<InputPieces()>& read_first = {}) {
   pb::SourceMetadata metadata;
   pb::InputSummary& summary = *metadata.mutable_input();
-  LineReaderOptions reading;
-  reading.max_window_bytes = node.limits.window_bytes;
-  reading.reads_ranges_once = command.reads_ranges_once();
-  if (command.skip_cdx_header()) {
-    reading.take_header = [&](std::string_view line) {
-      summary.set_header_lines(summary.header_lines() + 1);
-      summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
-    };
-  }
+  LineReaderOptions reading = reading_for_sort(node.limits, command, summary);
   SourceDigester digester(node, command, pieces, reading);
   const uint64_t free_bytes = usable_memory_bytes();
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
@@ -161,22 +184,14 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   SortMemory::Token memory = is_small ? node.sort_memory.take_any([&] { task.check(); }).token
                                       : node.sort_memory.take([&] { task.check(); });
   if (!is_small) trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
-  std::optional<Sieve> sieve;
-  uint64_t memory_bytes = is_small ? node.limits.beside_sort_bytes : node.limits.sort_bytes;
-  unsigned threads = is_small ? 1 : node.limits.threads;
+  SortTerms terms{.expected_bytes = expected_bytes,
+                  .memory_bytes = is_small ? node.limits.beside_sort_bytes : node.limits.sort_bytes,
+                  .threads = is_small ? 1 : node.limits.threads};
+  std::unique_ptr<Sieve> sieve;
   if (kept != nullptr) {
-    const auto check = [&] { task.check(); };
-    if (const uint64_t bytes = Sieve::memory_bytes(kept->header().entries());
-        bytes <= node.limits.sieve_bytes) {
-      sieve.emplace(*kept, check);
-      memory_bytes -= bytes;
-    } else {
-      LineReader first(read_ahead(read_first(), ahead), first_of_two_readings(node, command));
-      sieve.emplace(*kept, check, first, memory_bytes, File::temporary(node.store.scratch()));
-      memory_bytes -= memory_bytes / 16;
-      threads = 1;  // so that the lines come in the same order again
-    }
-    expected_bytes /= 16;  // of new keys
+    sieve = make_sieve(node, task, *kept, terms, [&] {
+      return LineReader(read_ahead(read_first(), ahead), first_of_two_readings(node, command));
+    });
     reading.filter = [&](std::span<char> lines) {
       const size_t unknown_bytes = sieve->sift(lines);
       node.input_bytes += (lines.size() - unknown_bytes) / sieve->readings();
@@ -202,7 +217,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const uint64_t file_bytes =
       files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : expected_bytes;
   if (!sieve && !is_small && !task.has_long_keys &&
-      should_pack(command, {expected_bytes, file_bytes, memory_bytes}, input)) {
+      should_pack(command, {expected_bytes, file_bytes, terms.memory_bytes}, input)) {
     return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
       vouch(totals, metadata);
       describe(totals);
@@ -210,10 +225,9 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     }));
   }
   Store::WriteBacks write_backs;
-  const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
+  terms.bypass_cache = node.limits.may_bypass_cache && crowds_cache(terms.expected_bytes, free_bytes);
   KeySampler sampler(node.limits.sample_bytes);
-  Runs runs = sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache, threads},
-                         write_backs, sampler);
+  Runs runs = sort_lines(node, command, task, input, terms, write_backs, sampler);
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals, metadata);
   const Draft dropped(node.store.draft_path());
@@ -225,7 +239,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   if (command.has_removals() && runs.totals.keys > 0) {
     if (origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes())) {
       const auto removals = fetch_removals(node, job, [&] { task.check(); });
-      runs = remove_keys(runs, *removals, File::create(filtered.path()).bypassing_cache(bypass_cache),
+      runs = remove_keys(runs, *removals, File::create(filtered.path()).bypassing_cache(terms.bypass_cache),
                          run_file_options(node.limits.sort_bytes, 1), metadata, sampler);
     } else {
       runs.prefix_credit = 0;
