@@ -193,7 +193,8 @@ class EtcdMember::Supervisor {
       if (const std::optional<int> status = etcd.poll()) return status;
       // A member that is being replaced serves on, until its successor removes it.
       if (!follow_file()) continue;
-      if (!has_served && setup_->serves() && setup_->mark_disk_as_own()) {
+      const bool begins_to_serve = !has_served && setup_->serves() && setup_->mark_disk_as_own();
+      if (begins_to_serve) {
         has_served = has_ever_served_ = true;
         failed_starts_ = 0;
         is_damaged_ = false;
@@ -201,6 +202,8 @@ class EtcdMember::Supervisor {
         beacon_.reset();
       }
       if (has_served) setup_->reserve_space();
+      // It may be stopped before the first audit, and its next start may need space.
+      if (begins_to_serve) reserve_.refill(config().dir);
       if (has_served && must_restart_to_distrust(authorities)) break;
       if (steady_ms() >= next_audit_ms) {
         if (has_served) reserve_.refill(config().dir);
