@@ -28,7 +28,7 @@ Json stored_json(const pb::TableSummary& summary) {
 }
 
 Json part_json(const OpenTable& table, const Part& part) {
-  const pb::RangeView range = table.range(part.slice.range);
+  const pb::RangeView& range = table.range(part.slice.range);
   std::set<std::string> machines;
   Json nodes = Json::array();
   for (const NodeId node : range.holders()) {
