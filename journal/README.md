@@ -48,6 +48,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
 | [many-files](many-files.md) | What very many small files cost an appended night |
 | [unsorted-nights](unsorted-nights.md) | A rewritten night sifts its input by kept hashes while keys stay on their nodes, and sorts otherwise; binning gains little |
+| [sifting-beyond-memory](sifting-beyond-memory.md) | Hashes that outgrow the memory are joined on disk |
+| [tiers-of-deltas](tiers-of-deltas.md) | Deltas are merged with each other, and small ones share a file |
 | [starved-updates](starved-updates.md) | Updates leave enough of the bound for their ranges to be sorted by heads |
 | [shared-calls](shared-calls.md) | A holder opens many updates, and their requests share calls |
 | [bundled-commands](bundled-commands.md) | The leader calls nodes, not ranges |
@@ -133,6 +135,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 | Entry | Decision |
 |---|---|
 | [fault-testing](fault-testing.md) | Faults strike real processes, and a separate checker judges what clients saw; the runs of each release |
+| [checking-the-new-night](checking-the-new-night.md) | The promises under faults, on packed runs, stages, tiers and bundles |
+| [checking-reads-and-appends](checking-reads-and-appends.md) | The promises under faults, on leased reads, appends, tokens and views |
 | [reliable-tests](reliable-tests.md) | Tests that do not depend on the machine's load |
 | [limits](limits.md) | Trying to break the limits on size, skew, memory and bytes |
 | [thousand-nodes](thousand-nodes.md) | What grew with the square of the cluster, among a thousand processes |
