@@ -1,6 +1,9 @@
 #include "base/block_cache.h"
 
+#include <link.h>
 #include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -33,6 +36,19 @@ size_t class_within(size_t bytes) {
 constexpr size_t kLeastBytes = size_of_class(0);
 constexpr size_t kMostBytes = size_of_class(BlockCache::kClasses - 1);
 
+// The kernel maps the neighbours of each page that is touched, so a node comes to hold nearly all of the
+// program. What it still runs comes back from the page cache.
+int release_code(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
+  for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+    const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
+    const size_t lead_bytes = start % ::getpagesize();
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    ::madvise(reinterpret_cast<void*>(start - lead_bytes), lead_bytes + segment.p_memsz, MADV_DONTNEED);
+  }
+  return 1;  // the first object is the program
+}
+
 }  // namespace
 
 // NOLINTBEGIN(*-no-malloc)
@@ -49,6 +65,7 @@ void* BlockCache::allocate_anew(size_t bytes) {
     if (resident + std::max(kLeastMarginBytes, limit / 8) > limit &&
         resident > least_resident_bytes_ + (limit / 64)) {
       trim_heap();
+      ::dl_iterate_phdr(release_code, nullptr);
       least_resident_bytes_ = resident_bytes();
     }
   }
