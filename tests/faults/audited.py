@@ -61,8 +61,6 @@ class Audit:
         report: Event = self.client.job("report", job)["json"]
         # What a cancelled job had written may still be queued at a link.
         await_true(self.is_quiet, "the links to empty", 0)
-        # A repair may have been under way, if a node was lost after the commit. Only its bytes may come late.
-        report = report | {"bytes": report["bytes"] | {"mirror": self.mirror_bytes(job)}}
         arrived, left, connections = self.wire.totals()
         upkeep = UPKEEP_BYTES_PER_S * len(self.bed.nodes) * (time.monotonic() - self.begun)
         least = arrived - upkeep - HANDSHAKE_BYTES * connections - (may_lack if report["unknown"] else 0)
@@ -74,9 +72,6 @@ class Audit:
         for machine in self.bed.machines:
             self.bed.network.cap(machine, LINK_MBIT)
         return report
-
-    def mirror_bytes(self, job: str) -> int:
-        return int(self.client.job("report", job)["json"]["bytes"]["mirror"])
 
     def is_quiet(self) -> bool:
         before = self.wire.totals()[0]
