@@ -103,7 +103,13 @@ void Node::run() {
       membership_.send_heartbeat();
     });
   });
-  const std::jthread elections([&] { repeat(tick, [&] { membership_.follow_election(); }); });
+  const std::jthread elections([&] {
+    repeat(tick / 2, [&] {
+      membership_.follow_election();
+      // The first to look wins. With even ticks, the same nodes could be first every time.
+      std::this_thread::sleep_for(std::chrono::milliseconds(random_id() % tick.count()));
+    });
+  });
   const std::jthread renewals([&] { repeat(tick, [&] { membership_.renew_config(); }); });
   // A check can take minutes, and neither it nor the probe may wait for other upkeep.
   const std::jthread probing([&] { repeat(1s, [&] { context_.store.watch_disk(); }); });
