@@ -52,14 +52,14 @@ and a sort maps pages of its own. The heap had been trimmed before each sort, bu
 
 ## The program's own pages
 
-`test_huge_keys_are_read_over_http_during_three_jobs[huge]` still passed 64 MiB in one run of eight, on a busy machine. A list of the live blocks at 62 MiB showed no large
+`test_huge_keys_are_read_over_http_during_three_jobs[huge]` still passed 64 MiB in one run of 14, on a busy machine. A list of the live blocks at 62 MiB showed no large
 one to remove: 33 MiB lay with over twenty callers, each with a key or two of 1 MiB. But 18 MiB were mapped files, and 15 of those the program, nearly whole, since the kernel maps
 the neighbours of every page that is touched. A trim near the limit now unmaps the program's read-only pages too, and those in use come back from the page cache.
 
 | | Highest peak, MiB | The test's time, run side by side |
 |---|---|---|
-| Before, 8 runs | 52 to 64 | 52 to 59 s |
-| After, 11 runs | 43 to 47 | 48 to 56 s |
+| Before, 14 runs | 52 to 64 | 52 to 59 s |
+| After, 20 runs | 43 to 51 | 48 to 56 s |
 
 This lowers the resident size, which `--memory` bounds. The live heap is no smaller, and the kernel could always have evicted those pages, so a node under a cgroup's limit gains little.
 Fewer copies of each long key would be the next step.
