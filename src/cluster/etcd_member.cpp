@@ -203,7 +203,7 @@ class EtcdMember::Supervisor {
       }
       if (has_served) setup_->reserve_space();
       // It may be stopped before the first audit, and its next start may need space.
-      if (begins_to_serve) reserve_.refill(config().dir);
+      if (begins_to_serve) reserve_.begin(config().dir);
       if (has_served && must_restart_to_distrust(authorities)) break;
       if (steady_ms() >= next_audit_ms) {
         if (has_served) reserve_.refill(config().dir);

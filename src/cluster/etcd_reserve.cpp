@@ -81,6 +81,10 @@ bool EtcdReserve::make_room(const Path& folder, const EtcdRun& ended) {
                                     std::min<uint64_t>(needed_bytes, space(folder, ignored).available));
 }
 
+void EtcdReserve::begin(const Path& folder) const {
+  if (steady_ms() >= hands_off_until_ms_) reserve_in(folder).refill(8 * kFirstStepBytes);
+}
+
 void delete_unused_logs(const Path& folder) { delete_files(log_files(folder, ".tmp")); }
 
 }  // namespace prefixsort

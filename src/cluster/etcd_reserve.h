@@ -10,6 +10,8 @@ class EtcdReserve {
  public:
   // Call while the member serves.
   void refill(const Path& folder) const;
+  // Takes just enough for a restart, which leaves room for the other processes that start on that disk.
+  void begin(const Path& folder) const;
   // Call when etcd has exited. Returns whether it lacked space, and has been given some.
   bool make_room(const Path& folder, const EtcdRun& ended);
 
