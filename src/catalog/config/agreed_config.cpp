@@ -1,6 +1,6 @@
 // In a node's data folder:
 //
-//   agreed/bundle     one RememberedConfig of messages.proto
+//   agreed/bundle     one RememberedConfig of membership.proto
 //   agreed/secrets/   the secrets as files, only if the host's folder is read-only
 #include "catalog/config/agreed_config.h"
 

@@ -1,4 +1,4 @@
-// Beside the secrets, each as one message of messages.proto:
+// Beside the secrets, each as one message of membership.proto:
 //
 //   installed   the ConfigBundle that was last installed
 //   pending     the ConfigBundle that is being installed
