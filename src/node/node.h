@@ -42,18 +42,27 @@ class Node {
   void check_epoch(uint64_t epoch, NodeId sender);
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
   void serve_slices(const Call& call, const std::shared_ptr<const pb::Request>& request, int64_t arrived_ms);
-  bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   void sort(const Call& call, const pb::SortSplits& command, const std::shared_ptr<Task>& task);
+  // Each has a file in routes/, and returns false for a request of another kind.
+  bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_file_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
-  // Starting, stopping and counting attempts.
   bool route_attempt_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_client_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   template <typename Work>
-  void answer(const Call& call, const Work& work);
+  void answer(const Call& call, const Work& work) {
+    answer_or_refuse(*call, work, error_prefix_);
+  }
+
+  // Work that sends to a `target` leaves a worker for other machines, in case that one hangs.
   template <typename Work>
   void answer_on(Workers& workers, const Call& call, Work work, bool is_repair = false,
-                 NodeId target = kNoNode);
+                 NodeId target = kNoNode) {
+    const auto cluster = context_.cluster.get();
+    workers.post([this, call, work = std::move(work)] { answer(call, work); },
+                 is_repair ? Workers::Urgency::kUrgent : Workers::Urgency::kOrdinary,
+                 target < cluster->nodes.size() ? cluster->nodes[target].machine : "");
+  }
 
   NodeContext context_;
   const std::string error_prefix_ = context_.name + ": ";

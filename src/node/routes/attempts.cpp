@@ -1,0 +1,78 @@
+// The leader's commands that start, stop and count attempts at ranges.
+
+#include "node/node.h"
+#include "node/owner/base_keys.h"
+#include "node/owner/owning.h"
+
+namespace prefixsort {
+
+// Updates with only keys to add all start at once, and should ask each origin in one call.
+void Node::start_attempt(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  const pb::RunRange& command = request->run_range();
+  const auto task = context_.tasks.add_attempt(command, call);
+  const bool joins_others = command.update().extends_base() && context_.limits.lets_ranges_wait;
+  ranges_.post([this, request, &command, task, job = call->charge.job, awaiting = std::weak_ptr(call),
+                expected = joins_others ? context_.puller.expect(task.get()) : nullptr] {
+    context_.accounts.begin_range(job, command.range());
+    pb::RangeOutcome outcome = run_range(context_, job, command, *task, *task->budget);
+    if (const Call awaited = awaiting.lock()) membership_.add_heartbeat(*awaited, outcome);
+    context_.tasks.finish_attempt(*task, outcome);
+  });
+}
+
+pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
+  const Ids down = to_ids(request.down());
+  pb::AuditReply reply;
+  if (request.counts()) {
+    context_.tasks.resume_awaited(job);  // by now, every origin that is up has had the first round
+    reply.set_sort_bytes(context_.accounts.sort_bytes(job, down));
+    return reply;
+  }
+  slices_.fence(job, down);
+  Ids begun;
+  std::ranges::set_union(slices_.ranges_served(job, down), context_.accounts.ranges_begun_earlier(job),
+                         std::back_inserter(begun));
+  *reply.mutable_ranges_begun() = to_id_set(begun);
+  context_.tasks.list_attempts(job, reply);
+  if (const uint64_t epoch = context_.plans.latest_epoch(job); epoch != 0)
+    reply.set_plan_bytes(context_.plan(job, epoch)->stored.size());
+  return reply;
+}
+
+bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  const uint64_t job = call->charge.job;
+  switch (request->body_case()) {
+    case pb::Request::kRunRange:
+      start_attempt(call, request);
+      return true;
+    case pb::Request::kAwaitRange:
+      context_.tasks.await(request->await_range(), call);
+      return true;
+    case pb::Request::kProveBase:
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job)] {
+        return prove_base(context_, job, request->prove_base(), *task);
+      });
+      return true;
+    case pb::Request::kAudit:
+      answer(call, [&] { return audit(job, request->audit()); });
+      return true;
+    case pb::Request::kCancel:
+      answer(call, [&] { context_.tasks.cancel(job, request->cancel()); });
+      return true;
+    case pb::Request::kGetCounts:
+      answer(call, [&] {
+        const pb::GetCounts& get = request->get_counts();
+        if (get.job_over()) end_job(get.job(), get.committed());
+        context_.network.drop_stuck_bytes(get.job());
+        pb::Counts counts = context_.accounts.counts(get);
+        counts.set_inventory_version(context_.store.version());
+        counts.set_busy(context_.tasks.runs(get.job()));
+        return counts;
+      });
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace prefixsort
