@@ -24,9 +24,16 @@ class HashJoin {
   void join(const std::function<void()>& check);
 
   // For each call of `add` in turn, how many of its copies are left.
-  uint64_t next_left() { return next_result(added_); }
-  // For each call of `take` in turn, how many copies it did not find.
-  uint64_t next_missing() { return next_result(taken_); }
+  uint64_t next_left() {
+    ++added_.answered;
+    return has_result(added_) ? pop_result(added_) : 0;
+  }
+  // Of the next so many calls of `take`, gives the place of each that did not find all of its copies.
+  void for_each_missing(uint64_t calls, const auto& take) {
+    const uint64_t first = taken_.answered + 1;
+    for (taken_.answered += calls; has_result(taken_); pop_result(taken_))
+      take(std::get<0>(taken_.next.top()) - first);
+  }
 
  private:
   // `gap` is the number of its call, less that of the note before. With a gap of 0, the value is the count of
@@ -96,9 +103,8 @@ class HashJoin {
     const auto partition = static_cast<size_t>(((hash >> 96) * partitions_) >> 32);
     side.partitions[partition].write(++side.calls, static_cast<uint64_t>(hash), count);
   }
-  uint64_t next_result(Side& side) {
-    ++side.answered;
-    return side.next.empty() || std::get<0>(side.next.top()) != side.answered ? 0 : pop_result(side);
+  static bool has_result(const Side& side) {
+    return !side.next.empty() && std::get<0>(side.next.top()) <= side.answered;
   }
   uint64_t pop_result(Side& side);
   void queue_result(Side& side, size_t chain);

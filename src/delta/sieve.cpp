@@ -139,13 +139,12 @@ Sieve::Sieve(const KeptHashes& kept, std::function<void()> check, LineReader& in
         sum += hash;
       }
       known_sum_ += sum;
-      joined_ += add_up(lines.data(), keys);
+      known_ += add_up(lines.data(), keys);
     });
     return true;
   });
   join.join(check_);
-  for (uint64_t left = kept.header().removed_entries(); left > 0; --left) join.next_missing();
-  known_ = joined_;
+  join.for_each_missing(kept.header().removed_entries(), [](uint64_t) {});
 }
 
 size_t Sieve::sift(std::span<char> lines) {
@@ -159,10 +158,8 @@ size_t Sieve::sift_by_join(std::span<char> lines) {
   size_t unknown_bytes = 0;
   std::vector<KeyRef> unknown;
   for_each_batch({lines.data(), lines.size()}, [&](std::span<const KeyRef> keys) {
-    joined_ -= add_up(lines.data(), keys);
     unknown.clear();
-    std::ranges::copy_if(keys, std::back_inserter(unknown),
-                         [&](KeyRef) { return join_->next_missing() > 0; });
+    join_->for_each_missing(keys.size(), [&](uint64_t line) { unknown.push_back(keys[line]); });
     known_ -= add_up(lines.data(), unknown);
     for (const Hash128 hash : hash_all(lines.data(), unknown, hasher)) known_sum_ -= hash;
     unknown_bytes = move_lines(lines, unknown, unknown_bytes);
@@ -194,7 +191,6 @@ size_t Sieve::sift_by_table(std::span<char> lines) {
 }
 
 pb::Sifted Sieve::finish(File dropped) {
-  if (joined_ != Totals()) fail(Fault::kCorrupt, "the input changed between two readings of it");
   std::optional<HashCounts::Filter> left;
   if (table_) left.emplace(*table_);
   KeyFileWriter out(std::move(dropped), {});

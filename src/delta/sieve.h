@@ -31,7 +31,7 @@ class Sieve {
   // Of the lines that it has taken out.
   const Totals& known() const { return known_; }
   // Lists the dropped keys. Throws kCorrupt if a new key was taken for an old one, at odds of 1 in 10^11
-  // each.
+  // each, or if a second reading gave other new lines than the first.
   pb::Sifted finish(File dropped);
 
  private:
@@ -44,7 +44,6 @@ class Sieve {
   // One of these has the copies that have yet to be found.
   std::unique_ptr<HashCounts> table_;
   std::unique_ptr<HashJoin> join_;
-  Totals joined_;  // of the lines that it has taken, and `sift` has yet to see
   Totals known_;
   Hash128 known_sum_ = 0;
 };

@@ -181,13 +181,19 @@ TEST_F(SieveTest, AnyChainOfNightsMatchesAMultiset) {
   }
 }
 
-TEST_F(SieveTest, InputThatChangesBetweenTwoReadingsIsNoticed) {
-  const KeyCounts keys = some_keys(1, 100);
-  const auto kept = keep(keys, runs_of({keys}), nullptr);
-  KeyCounts changed = keys;
-  changed[keys.rbegin()->first + "x"] = changed.extract(keys.rbegin()->first).mapped();
-  Sieve sieve = joining_sieve(*kept, keys);
-  EXPECT_THROW(finish(sieve, sift(sieve, changed)), Error);
+TEST_F(SieveTest, ASecondReadingThatDiffersGivesTheFirstsKeysOrFails) {
+  const KeyCounts base{{"b", 1}, {"d", 1}, {"h", 1}};
+  const KeyCounts first{{"b", 1}, {"d", 1}, {"f", 1}};
+  const auto kept = keep(base, runs_of({base}), nullptr);
+  const auto night = [&](const KeyCounts& second) {
+    Sieve sieve = joining_sieve(*kept, first);
+    return update(base, finish(sieve, sift(sieve, second)), {}, 100);
+  };
+  EXPECT_EQ(night({{"a", 1}, {"d", 1}, {"f", 1}, {"g", 1}}), first);
+  EXPECT_THROW(night({{"b", 1}, {"d", 1}, {"g", 1}}), Error);
+  EXPECT_THROW(night({{"b", 2}, {"d", 1}, {"f", 1}}), Error);
+  EXPECT_THROW(night({{"b", 1}, {"d", 1}}), Error);
+  EXPECT_THROW(night(base), Error);
 }
 
 TEST_F(SieveTest, ItIsNotUsedWhereKeysHaveMoved) {

@@ -46,6 +46,7 @@ class InputFile {
   bool is_unchecked() const { return object_ && object_->reader.is_unchecked(); }
   // Then only a second read shows a change.
   bool may_change_unseen() const { return mapped_writes_ == MappedWrites::kUnknown; }
+  void trust_times() { mapped_writes_ = MappedWrites::kShowInTimes; }  // for a reader that checks its bytes
 
   // Reads exactly `size` bytes. A caller that will read on from there says how far, to save requests.
   void read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to = 0) const;

@@ -126,29 +126,31 @@ LineReaderOptions reading_for_sort(const Limits& limits, const pb::SortSplits& c
   return reading;
 }
 
-// Each counts for half of the progress, and only the second for anything else.
-LineReaderOptions first_of_two_readings(NodeContext& node, const pb::SortSplits& command) {
-  LineReaderOptions reading{.max_window_bytes = node.limits.window_bytes};
-  if (command.skip_cdx_header()) reading.take_header = [](std::string_view) {};
-  reading.filter = [&node](std::span<char> lines) {
-    node.input_bytes += lines.size() / 2;
-    return lines.size();
-  };
-  return reading;
-}
-
-// Leaves in `terms` what remains for the sort of the new keys.
+// Leaves in the last three what is for the sort of the new keys.
 std::unique_ptr<Sieve> make_sieve(NodeContext& node, const Task& task, const KeptHashes& kept,
-                                  SortTerms& terms, const std::function<LineReader()>& read_first) {
+                                  const std::function<InputPieces()>& read_again, InputPieces& pieces,
+                                  LineReaderOptions& reading, SortTerms& terms) {
   const auto check = [&task] { task.check(); };
   terms.expected_bytes /= 16;
   if (const uint64_t bytes = Sieve::memory_bytes(kept.header().entries()); bytes <= node.limits.sieve_bytes) {
     terms.memory_bytes -= bytes;
     return std::make_unique<Sieve>(kept, check);
   }
-  LineReader first = read_first();
+  reading.filter = [&node](std::span<char> lines) {
+    node.input_bytes += lines.size() / 2;
+    return lines.size();
+  };
+  LineReader first(std::move(pieces), reading);
   auto sieve =
       std::make_unique<Sieve>(kept, check, first, terms.memory_bytes, File::temporary(node.store.scratch()));
+  // The first reading is the job's input. The second only fetches lines, which the sieve proves.
+  pieces = [next = read_again()] {
+    std::optional<InputPiece> piece = next();
+    if (piece) piece->file.trust_times();
+    return piece;
+  };
+  reading.take_digest = nullptr;
+  if (reading.take_header) reading.take_header = [](std::string_view) {};
   terms.memory_bytes -= terms.memory_bytes / 16;
   terms.threads = 1;  // so that the lines come in the same order again
   return sieve;
@@ -173,7 +175,7 @@ void add_earlier_stages(NodeContext& node, uint64_t job, const pb::SortSplits& c
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, const Vouch& vouch,
                  const Listing* files = nullptr, const KeptHashes* kept = nullptr,
-                 const std::function<InputPieces()>& read_first = {}) {
+                 const std::function<InputPieces()>& read_again = {}) {
   pb::SourceMetadata metadata;
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading = reading_for_sort(node.limits, command, summary);
@@ -187,18 +189,18 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   SortTerms terms{.expected_bytes = expected_bytes,
                   .memory_bytes = is_small ? node.limits.beside_sort_bytes : node.limits.sort_bytes,
                   .threads = is_small ? 1 : node.limits.threads};
+  pieces = read_ahead(std::move(pieces), ahead);
   std::unique_ptr<Sieve> sieve;
   if (kept != nullptr) {
-    sieve = make_sieve(node, task, *kept, terms, [&] {
-      return LineReader(read_ahead(read_first(), ahead), first_of_two_readings(node, command));
-    });
+    const auto again = [&] { return read_ahead(read_again(), ahead); };
+    sieve = make_sieve(node, task, *kept, again, pieces, reading, terms);
     reading.filter = [&](std::span<char> lines) {
       const size_t unknown_bytes = sieve->sift(lines);
       node.input_bytes += (lines.size() - unknown_bytes) / sieve->readings();
       return unknown_bytes;
     };
   }
-  LineReader input(read_ahead(std::move(pieces), ahead), reading);
+  LineReader input(std::move(pieces), reading);
   const pb::FileName name = file_name(job, pb::KIND_SOURCE, command.source());
   const auto describe = [&](const Totals& totals) {
     digester.keep(job);
