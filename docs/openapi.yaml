@@ -202,6 +202,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Keys"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/changes:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      summary: A line for each copy of a key that was added or removed, in key order. It has + or -, a TAB and the key.
+      parameters:
+        - {name: from, in: query, required: true, description: A kept version, schema: {type: integer, minimum: 1}}
+        - {name: to, in: query, description: By default the current version, schema: {type: integer, minimum: 1}}
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/cdx:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:

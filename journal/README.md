@@ -45,6 +45,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | Entry | Decision |
 |---|---|
 | [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
+| [diff](diff.md) | A holder adds up the deltas between two versions |
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
 | [many-files](many-files.md) | What very many small files cost an appended night |
 | [unsorted-nights](unsorted-nights.md) | A rewritten night sifts its input by kept hashes while keys stay on their nodes, and sorts otherwise; binning gains little |

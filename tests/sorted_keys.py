@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+from collections import Counter
 
 
 def as_lines(keys):
@@ -31,6 +32,14 @@ def distinguishing_prefix_sum(keys):
     keys = sorted(keys)
     shared = [0, *(len(os.path.commonprefix(pair)) for pair in itertools.pairwise(keys)), 0]
     return sum(min(len(key), 1 + max(shared[at], shared[at + 1])) for at, key in enumerate(keys))
+
+
+def changes(before: list[bytes], after: list[bytes]) -> bytes:
+    """What `diff` prints."""
+    counts = Counter(after)
+    counts.subtract(Counter(before))
+    changed = sorted((key, count) for key, count in counts.items() if count)
+    return b"".join((b"+\t%s\n" if count > 0 else b"-\t%s\n") % key * abs(count) for key, count in changed)
 
 
 def submit(cluster, table, *options, keys=()):

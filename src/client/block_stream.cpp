@@ -58,7 +58,9 @@ bool BlockStream::next(Batch& batch) {
   if (ended_) return false;
   if (!call_ && !spread_) request();
   started_ms_ = steady_ms();
-  if (call_) call_->start_waiting(std::clamp<int64_t>(4 * last_wait_ms_, CopyCall::kLeastHedgeMs, 2'000));
+  if (call_)
+    call_->start_waiting(
+        std::clamp<int64_t>(4 * last_wait_ms_, CopyCall::kLeastHedgeMs, CopyCall::kMostHedgeMs));
   do {
     table_.note_step(slice().range);
   } while (!try_spread_copy() && !poll_segments(CopyCall::kLeastHedgeMs));

@@ -117,6 +117,8 @@ void CopyCall::ask(NodeId holder) {
   };
   if (request_.has_read_blocks()) {
     aim(*request_.mutable_read_blocks());
+  } else if (request_.has_read_changes()) {
+    aim(*request_.mutable_read_changes());
   } else {
     aim(*request_.mutable_read_parts());
   }

@@ -7,12 +7,13 @@
 
 namespace prefixsort {
 
-// A `read_blocks` or `read_parts` that any copy of a range may answer. It goes to the quickest copy known,
+// A read that any copy of a range may answer. It goes to the quickest copy known,
 // and to another as well if that one is slow or fails. If none is left, it waits for a rebuilt one.
 // Inside a node, a look-up reads that node's own copy, or else asks either holder on a direct line.
 class CopyCall {
  public:
   static constexpr int64_t kLeastHedgeMs = 50;
+  static constexpr int64_t kMostHedgeMs = 2'000;
 
   // Sends the request at once. If `only_holder` is a node, no other is asked, and its failure is final.
   CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId only_holder = kNoNode);

@@ -8,8 +8,9 @@ namespace {
 constexpr int64_t kLocatePatienceMs = 1'500;
 
 pb::TableView open(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
-                   std::optional<uint64_t> part, const AskOptions& options) {
+                   std::optional<uint64_t> part, OpenTable::Purpose purpose, const AskOptions& options) {
   pb::Request request;
+  request.mutable_open_table()->set_wants_splitters(purpose == OpenTable::Purpose::kCompare);
   request.mutable_open_table()->set_name(name);
   if (part) request.mutable_open_table()->set_part(*part);
   if (bounds) {
@@ -42,7 +43,7 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
   // A takedown that is lifted before its keys have been fetched may have given way to another.
   while (!view_.taken_down) {
     try {
-      take_view(open(client, name, bounds, part, options), options);
+      take_view(open(client, name, bounds, part, purpose, options), options);
     } catch (const Error& error) {
       if (error.fault() != Fault::kConflict) throw;
     }

@@ -30,7 +30,7 @@ class OpenTable {
   // Opens the ranges that overlap the bounds and have the part. Without bounds, it also lists the spread
   // copy. If only keys will be read, the summary may lack how safe they are, and no leader is needed.
   // Only a TableSet can read a view of several tables.
-  enum class Purpose : uint8_t { kInspect, kRead, kReadTableOrView };
+  enum class Purpose : uint8_t { kInspect, kRead, kReadTableOrView, kCompare };
   OpenTable(ClusterClient& client, const std::string& name,
             const std::optional<KeyBounds>& bounds = KeyBounds{}, std::optional<uint64_t> part = std::nullopt,
             ReadWatcher watcher = {}, Purpose purpose = Purpose::kRead);
@@ -41,7 +41,8 @@ class OpenTable {
   const pb::TableSummary& summary() const { return view_.head->summary(); }
   const pb::Layout& layout() const { return view_.head->layout(); }
   const auto& spread_copy() const { return view_.head->spread_copy(); }
-  const auto& tables() const { return view_.head->tables(); }  // if it is a view of them
+  const auto& tables() const { return view_.head->tables(); }               // if it is a view of them
+  const std::string& splitters() const { return view_.head->splitters(); }  // only for kCompare
   // As of its opening.
   const HiddenKeys& taken_down() const { return view_.taken_down->keys; }
   const pb::Hiding& taken_down_message() const { return view_.taken_down->message; }

@@ -2,39 +2,12 @@
 
 #include <future>
 
+#include "client/line_buffer.h"
 #include "client/table_cursor.h"
 #include "sorter/crew.h"
 
 namespace prefixsort {
 namespace {
-
-class LineBuffer {
- public:
-  LineBuffer(size_t bytes, WriteLines write) : bytes_(bytes), write_(std::move(write)) {}
-
-  void add(std::string_view key, uint64_t count) {
-    for (; count > 0; --count) {
-      if (used_ + key.size() >= bytes_) [[unlikely]]
-        flush();
-      if (key.size() < bytes_) [[likely]] {
-        used_ += key.copy(&text_[used_], key.size());
-      } else {
-        write_(key);
-      }
-      text_[used_++] = '\n';
-    }
-  }
-  void flush() {
-    if (used_ > 0) write_({text_.get(), std::exchange(used_, 0)});
-  }
-
- private:
-  size_t bytes_;
-  WriteLines write_;
-  // NOLINTNEXTLINE(*-avoid-c-arrays): pages that are never used stay untouched
-  std::unique_ptr<char[]> text_ = std::make_unique_for_overwrite<char[]>(bytes_);
-  size_t used_ = 0;
-};
 
 // Each thread takes a batch, decodes it, and waits for the batch before to be written. A failure is passed on
 // in the same way, so all that came before it is written and nothing after it.
@@ -90,9 +63,8 @@ Totals read_view(TableSet::Cursor keys, LineBuffer& lines, uint64_t limit) {
 
 Totals read_lines(TableSet& tables, ReadOptions options, const WriteLines& write, size_t threads,
                   uint64_t limit) {
-  constexpr size_t kPieceBytes = 64 << 10;
   constexpr size_t kBatchesOfSmallRead = 3;
-  LineBuffer lines(kPieceBytes, write);
+  LineBuffer lines(LineBuffer::kPieceBytes, write);
   if (tables.is_view()) return read_view({tables, options.bounds}, lines, limit);
   OpenTable& table = tables.head();
   const bool may_share = threads > 1 && limit == UINT64_MAX;

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "delta/change_page.h"
 #include "delta/model_choice.h"
 #include "delta/page.h"
 #include "exchange/owner/range_summary.h"
@@ -56,8 +57,9 @@ class ReadPageTest : public InputTest {
     ++layers_;
   }
 
-  Segment open() const {
-    return {file_name(1, pb::KIND_SEGMENT, layers_ - 1),
+  Segment open() const { return open(layers_ - 1); }
+  Segment open(uint64_t layer) const {
+    return {file_name(1, pb::KIND_SEGMENT, layer),
             [&](const pb::FileName& name) { return File::open(folder_ / std::to_string(name.id())); }};
   }
 
@@ -97,6 +99,31 @@ class ReadPageTest : public InputTest {
     }
   }
 
+  void expect_pages_to_give_the_changes(uint64_t before, uint64_t after, Bounds bounds) {
+    const Segment old = open(before);
+    const Segment now = open(after);
+    std::map<std::string, int64_t> left;
+    const auto count = [&](auto keys, int64_t sign) {
+      while (keys.next())
+        left[std::string(keys.entry().key)] += sign * static_cast<int64_t>(keys.entry().count);
+    };
+    count(SegmentCursor(now, bounds), 1);
+    count(SegmentCursor(old, bounds), -1);
+    pb::ReadChanges request;
+    *request.mutable_before() = file_name(1, pb::KIND_SEGMENT, before);
+    *request.mutable_name() = file_name(1, pb::KIND_SEGMENT, after);
+    for (bool more = true; more;) {
+      *request.mutable_bounds() = bounds.to_message();
+      const pb::ChangePage page = read_change_page(old, now, request, 2000, UINT64_MAX);
+      ASSERT_FALSE(page.declined());
+      count(BlockCursor(page.added()), -1);
+      count(BlockCursor(page.removed()), 1);
+      more = page.has_last();
+      bounds.from = page.last() + '\0';
+    }
+    for (const auto& [key, copies] : left) ASSERT_EQ(copies, 0) << key;
+  }
+
   // For a reader that has the model.
   std::string page_at(const std::string& key, size_t bytes) const {
     pb::ReadBlocks request;
@@ -128,6 +155,17 @@ TEST_F(ReadPageTest, TheWholeFileMayBeEmpty) {
   add_layer({});
   add_layer({{"", 2}, {"a", 1}});
   expect_pages_to_give_the_keys(1);
+}
+
+TEST_F(ReadPageTest, ChangePagesLeadFromAnyLayerToAnyOther) {
+  add_layer(draw(5000));
+  for (const auto& [added, removed_share] :
+       {std::pair{200, 0.002}, {0, 0.4}, {1500, 0.0}, {30, 0.003}, {5, 1.0}})
+    add_layer(draw(added), removed_share);
+  for (uint64_t pair = 0; pair < 36; ++pair) {
+    expect_pages_to_give_the_changes(pair / 6, pair % 6, {});
+    expect_pages_to_give_the_changes(pair / 6, pair % 6, {"3", "a8"});
+  }
 }
 
 TEST_F(ReadPageTest, SmallDeltasAddLittleToAPage) {

@@ -79,8 +79,10 @@ std::shared_ptr<const KeyModel> Segment::model_for_new_layers(
 }
 
 uint64_t Segment::deltas_cursor_bytes() const {
-  return parent_ ? cursor_bytes(file_) + parent_->deltas_cursor_bytes() : 0;
+  return parent_ ? prefixsort::cursor_bytes(file_) + parent_->deltas_cursor_bytes() : 0;
 }
+
+uint64_t Segment::cursor_bytes() const { return deltas_cursor_bytes() + prefixsort::cursor_bytes(bottom()); }
 
 std::string Segment::key_near(uint64_t ordinal) const {
   if (ordinal < keys() && has_full_edits()) return std::string(SegmentSeeker(*this).key_at(ordinal));

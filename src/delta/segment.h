@@ -41,6 +41,7 @@ class Segment {
 
   // About how much memory a cursor holds for the deltas: a block and a key of each.
   uint64_t deltas_cursor_bytes() const;
+  uint64_t cursor_bytes() const;  // with the whole file's
 
   // A key from which a cursor reaches the ordinal within a block of each layer.
   std::string key_near(uint64_t ordinal) const;

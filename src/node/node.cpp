@@ -23,14 +23,15 @@ void try_upkeep(const std::function<void()>& step) {
 
 // These may have long answers, and can be answered twice.
 bool is_read(const pb::Request& request) {
-  return request.has_read_blocks() || request.has_read_parts() || request.has_read_keys() ||
-         request.has_open_table() || request.has_open_group() || request.has_read_hidden() ||
-         request.has_locate_spread() || request.has_list_jobs() || request.has_list_tables() ||
-         request.has_get_status();
+  return request.has_read_blocks() || request.has_read_parts() || request.has_read_changes() ||
+         request.has_read_keys() || request.has_open_table() || request.has_open_group() ||
+         request.has_read_hidden() || request.has_locate_spread() || request.has_list_jobs() ||
+         request.has_list_tables() || request.has_get_status();
 }
 
 bool is_transfer(const pb::Request& request) {
-  return request.has_read_keys() || (request.has_read_blocks() && !request.read_blocks().has_to());
+  return request.has_read_keys() || request.has_read_changes() ||
+         (request.has_read_blocks() && !request.read_blocks().has_to());
 }
 
 }  // namespace

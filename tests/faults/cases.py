@@ -8,6 +8,7 @@ from . import (
     crowded,
     cuts,
     degraded,
+    differed,
     granted,
     later,
     leased,
@@ -50,6 +51,6 @@ CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
 SCENARIOS |= granted.CASES | viewed.CASES
 SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES | overlapped.CASES
 CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
-SCENARIOS |= tiered.CASES | crawled.CASES
+SCENARIOS |= tiered.CASES | crawled.CASES | differed.CASES
 CLUSTERS |= tiered.CLUSTERS | crawled.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

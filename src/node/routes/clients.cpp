@@ -48,6 +48,11 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
     case pb::Request::kReadParts:
       answer_on(files_, call, [=, this] { return read_parts(context_, request->read_parts()); });
       return true;
+    case pb::Request::kReadChanges:
+      answer_on(files_, call, [=, this] {
+        return read_changes(context_, within_room(request->read_changes(), context_.reply_room, *call));
+      });
+      return true;
     case pb::Request::kReadKeys:
       answer_on(files_, call, [=, this] {
         return read_keys(context_, within_room(request->read_keys(), context_.reply_room, *call));

@@ -1,5 +1,6 @@
 #include "node/serving/reading.h"
 
+#include "delta/change_page.h"
 #include "exchange/owner/parts.h"
 
 namespace prefixsort {
@@ -72,6 +73,25 @@ pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
       return fill_page(SliceCursor(node.store.open_runs(name), bounds), request, max_bytes);
     return fill_page(SegmentCursor(node.store.open_segment(name), bounds), request, max_bytes);
   });
+}
+
+pb::ChangePage read_changes(NodeContext& node, const pb::ReadChanges& request) {
+  constexpr uint64_t kCursorPages = 64;
+  node.store.expect(request.name(), request.digest());
+  const pb::FileName& before = request.before();
+  if (node.store.names(before.job(), before.kind(), before.id()).empty()) {
+    pb::ChangePage page;
+    page.set_declined(true);
+    return page;
+  }
+  node.store.expect(request.before(), request.before_digest());
+  const auto read = [&] {
+    return read_change_page(
+        node.store.open_segment(request.before()), node.store.open_segment(request.name()), request,
+        std::min<size_t>(request.max_bytes(), node.limits.page_bytes), kCursorPages * node.limits.page_bytes);
+  };
+  return node.store.check_on_failure(request.name(),
+                                     [&] { return node.store.check_on_failure(request.before(), read); });
 }
 
 }  // namespace prefixsort

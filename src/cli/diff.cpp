@@ -1,0 +1,23 @@
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/table_changes.h"
+
+namespace prefixsort {
+namespace {
+
+void define_diff(CLI::App& program) {
+  auto names = std::make_shared<std::pair<std::string, std::string>>();
+  CLI::App& command = *program.add_subcommand("diff", "Print the keys that were added (+) and removed (-)");
+  command.add_option("from", names->first, "The version to start from")->required()->type_name("TABLE@A");
+  command.add_option("to", names->second, "The version to arrive at")->required()->type_name("TABLE@B");
+  command.callback([names, load_cluster = add_cluster_option(command)] {
+    ClusterClient client(load_cluster());
+    TableChanges(client, names->first, names->second).write_lines(write_to_output, [](uint64_t) {});
+  });
+}
+
+const Command diff_command(define_diff, "diff");
+
+}  // namespace
+}  // namespace prefixsort
