@@ -161,6 +161,9 @@ void EditCursor::next() {
 }
 
 void EditCursor::seek(Measure measure, uint64_t goal) {
+  // Most goals are near the last one.
+  for (int steps = 0; steps < 4 && !is_past_end() && goal >= (before().*measure)(); ++steps, ++at_)
+    if (goal < (after().*measure)()) return;
   if (goal < (sums_.front().*measure)() || (goal >= (sums_.back().*measure)() && next_record_ < records())) {
     const auto later = std::views::iota(uint64_t{1}, records());
     const auto start = [&](uint64_t record) {

@@ -8,8 +8,8 @@ namespace prefixsort {
 // Cuts a changed base into the parts that a PartCutter would, with a few seeks for each part.
 class PartSeeker {
  public:
-  // The base must have positions. It and the file must outlive this.
-  PartSeeker(const Segment& base, KeyFileWriter& file, uint64_t part_bytes)
+  // The base and the file must outlive this.
+  PartSeeker(SegmentSeeker& base, KeyFileWriter& file, uint64_t part_bytes)
       : base_(base), parts_(file, part_bytes), part_bytes_(part_bytes) {}
 
   // For each key whose count changes, in order. `after` includes that change.
@@ -35,7 +35,7 @@ class PartSeeker {
   Place last_place_by(uint64_t position, Place low, Place high);
   void cut_before(Place end);
 
-  SegmentSeeker base_;
+  SegmentSeeker& base_;
   PartCutter parts_;
   uint64_t part_bytes_;
   Place start_;    // of the open part

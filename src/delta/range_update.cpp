@@ -4,10 +4,11 @@
 #include <random>
 
 #include "delta/base_matcher.h"
+#include "delta/part_seeker.h"
+#include "delta/prefix_tracker.h"
 #include "exchange/key_record.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/owner/spill_merge.h"
-#include "format/key_model_codes.h"
 
 namespace prefixsort {
 namespace {
@@ -44,6 +45,12 @@ uint64_t less_dropped(uint64_t count, const DroppedKeysCursor& base) {
   if (base.dropped() > count) [[unlikely]]
     fail(Fault::kCorrupt, "the origins have dropped more copies of a key than the table has");
   return count - base.dropped();
+}
+
+// D of the keys that the segment holds, if it knows that. Its `prefix_sum` is that of its input, before -u.
+std::optional<uint64_t> kept_prefix_sum(const pb::SegmentMetadata& segment) {
+  if (segment.read().keys() == segment.kept().keys()) return segment.prefix_sum();
+  return segment.has_kept_prefix_sum() ? std::optional(segment.kept_prefix_sum()) : std::nullopt;
 }
 
 }  // namespace
@@ -168,16 +175,25 @@ bool RangeUpdate::leaves_base_as_it_is() const {
          (!options_.layout.unique() || base.distinct_keys() == base.kept().keys());
 }
 
-bool RangeUpdate::read_excerpt(const Removals* removals, Excerpt& excerpt) const {
+bool RangeUpdate::should_seek(const Removals* removals) const {
   constexpr uint64_t kSeeksPerPart = 16;
+  constexpr uint64_t kSamples = 8;
   const pb::SegmentMetadata& base = base_.metadata();
-  if (counts_ || !dropped_.empty() || !kept_prefix_sum(base)) return false;
+  if (counts_ || !dropped_.empty() || !kept_prefix_sum(base) || !base_.has_positions()) return false;
   if (options_.layout.unique() && base.distinct_keys() != base.kept().keys()) return false;
-  // A scan decodes every tail, and a seek only those of the neighbours.
-  const uint64_t scanned = base.distinct_keys() * (base_.bottom().key_model()->codes().tails ? 3 : 1);
-  const uint64_t most_seeks = options_.keys_per_seek == 0 ? UINT64_MAX : scanned / options_.keys_per_seek;
-  return added_entries_ + (kSeeksPerPart * base.parts()) <= most_seeks && base_.has_positions() &&
-         excerpt.read(base_, added_, removals, options_.bounds.from, most_seeks, options_.check);
+  if (options_.keys_per_seek == 0) return true;
+  if (added_entries_ + (kSeeksPerPart * base.parts()) >= base.distinct_keys() / options_.keys_per_seek)
+    return false;
+  if (removals == nullptr) return true;
+  // A prefix may remove any number of keys.
+  RemovalFilter filter(*removals, options_.bounds.from);
+  const auto suspect = filter.first_suspect(options_.bounds.from);
+  if (!suspect || (options_.bounds.to && *suspect >= *options_.bounds.to)) return true;
+  SegmentSeeker seeker(base_);
+  uint64_t removed = 0;
+  for (uint64_t at = 1; at < 2 * kSamples; at += 2)
+    removed += filter.removes(seeker.key_at(base_.keys() / (2 * kSamples) * at)) ? 1 : 0;
+  return removed < 2;
 }
 
 void RangeUpdate::write(std::unique_ptr<Medium> out, const Removals* removals, bool same_shape,
@@ -185,8 +201,7 @@ void RangeUpdate::write(std::unique_ptr<Medium> out, const Removals* removals, b
   added_.seal();
   std::optional<SegmentCursor> unread;
   const bool stays = same_shape && removals == nullptr && leaves_base_as_it_is();
-  Excerpt excerpt(scratch_);
-  const bool seeks = same_shape && !stays && read_excerpt(removals, excerpt);
+  const bool seeks = same_shape && !stays && should_seek(removals);
   if (!stays && !seeks && !base_keys_)
     first_ordinal_ = unread.emplace(base_, same_shape ? Bounds() : options_.bounds).ordinal();
   DeltaWriter delta(std::move(out), base_, options_.bounds, first_ordinal_, added_bytes_,
@@ -202,11 +217,7 @@ void RangeUpdate::write(std::unique_ptr<Medium> out, const Removals* removals, b
     delta.keep(base_.keys());
     copy_parts(base_.top(), delta.file());
   } else if (seeks) {
-    Excerpt::Cursor base(excerpt, delta);
-    PartSeeker parts(base_, delta.file(), options_.layout.part_bytes());
-    apply(base, delta, removals, same_shape, metadata, &parts);
-    excerpt.extend_to_base(base_, metadata);
-    metadata.set_parts(parts.finish(metadata.kept()));
+    apply_by_seeks(delta, removals, metadata);
   } else if (unread && hasher_ && !dropped_.empty()) {
     DroppedKeysCursor base(*unread, dropped_, *hasher_);
     apply(base, delta, removals, same_shape, metadata);
@@ -219,9 +230,76 @@ void RangeUpdate::write(std::unique_ptr<Medium> out, const Removals* removals, b
   delta.finish(same_shape, metadata);
 }
 
+// Gives just what `apply` does.
+void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals, pb::SegmentMetadata& metadata) {
+  constexpr uint64_t kSeeksPerCheck = 64;
+  const bool unique = options_.layout.unique();
+  SegmentSeeker seeker(base_);
+  PartSeeker parts(seeker, delta.file(), options_.layout.part_bytes());
+  PrefixTracker read_prefixes(base_, seeker, kept_prefix_sum(base_.metadata()).value_or(0));
+  PrefixTracker kept_prefixes = read_prefixes;
+  Totals read = to_totals(base_.metadata().kept());
+  Totals kept = read;
+  Totals left_out;
+  uint64_t distinct_keys = base_.metadata().distinct_keys();
+  std::optional<RemovalFilter> filter;
+  if (removals != nullptr) filter.emplace(*removals, options_.bounds.from);
+
+  std::string last_key;
+  const auto visit = [&](std::string_view key, uint64_t added) {
+    const Ordinals place = seeker.ordinals_of(key);
+    const uint64_t held = place.end - place.begin;
+    uint64_t count = held + added;
+    if (filter && filter->removes(key)) left_out.add(key, std::exchange(count, 0));
+    if (count == held) return;
+    const uint64_t stay = unique ? std::min<uint64_t>(count, 1) : count;
+    read_prefixes.change(key, place, count);
+    read.add(key, count - held);  // which may wrap
+    if (unique && stay != held) kept_prefixes.change(key, place, stay), kept.add(key, stay - held);
+    distinct_keys += std::min<uint64_t>(count, 1) - std::min<uint64_t>(held, 1);
+    delta.keep(place.begin - delta.sums().parent_ordinal());
+    delta.add(key, common_prefix(last_key, key), held, stay);
+    if (stay != held) parts.add(delta.sums(), key.size() + 1, held, stay);
+    last_key = key;
+  };
+  // The base's next key that may be removed.
+  const auto find_suspect = [&](const std::string& least) -> std::optional<std::string> {
+    const auto start = filter ? filter->first_suspect(least) : std::nullopt;
+    const uint64_t found = start ? seeker.ordinals_of(*start).begin : base_.keys();
+    return found < base_.keys() ? std::optional<std::string>(seeker.key_at(found)) : std::nullopt;
+  };
+  KeyRecordCursor added(added_);
+  bool has_added = added.next();
+  if (has_added && added.entry().key < options_.bounds.from) fail_on_order();
+  std::optional<std::string> suspect = find_suspect(options_.bounds.from);
+  for (uint64_t seeks = 0; has_added || suspect; ++seeks) {
+    if (seeks % kSeeksPerCheck == 0) options_.check();
+    const bool is_suspect = suspect && (!has_added || *suspect <= added.entry().key);
+    if (is_suspect && (!has_added || *suspect != added.entry().key)) {
+      visit(*suspect, 0);
+    } else {
+      visit(added.entry().key, added.entry().count);
+      has_added = added.next();
+    }
+    if (is_suspect) suspect = find_suspect(*suspect + '\0');
+  }
+  if (!last_key.empty() && options_.bounds.to && last_key >= *options_.bounds.to) fail_on_order();
+  delta.keep(base_.keys() - delta.sums().parent_ordinal());
+
+  *metadata.mutable_read() = to_message(read);
+  *metadata.mutable_kept() = to_message(unique ? kept : read);
+  metadata.set_distinct_keys(distinct_keys);
+  metadata.set_prefix_sum(read_prefixes.sum());
+  if (unique && kept.keys < read.keys) metadata.set_kept_prefix_sum(kept_prefixes.sum());
+  read_prefixes.set_edges(options_.bounds, metadata);
+  metadata.set_parts(parts.finish(metadata.kept()));
+  *metadata.mutable_change()->mutable_left_out() = to_message(left_out);
+  if (filter) *metadata.mutable_change()->mutable_matches() = filter->matches();
+}
+
 template <typename Cursor>
 void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* removals, bool same_shape,
-                        pb::SegmentMetadata& metadata, PartSeeker* parts) {
+                        pb::SegmentMetadata& metadata) {
   constexpr uint64_t kKeysPerCheck = 1 << 14;
   const Bounds& bounds = options_.bounds;
   KeyRecordCursor added(added_);
@@ -232,8 +310,7 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
   std::optional<RemovalFilter> filter;
   if (removals != nullptr) filter.emplace(*removals, bounds.from);
 
-  RangeSummary summary = parts != nullptr ? RangeSummary(bounds, options_.layout.unique())
-                                          : RangeSummary(delta.file(), bounds, options_.layout);
+  RangeSummary summary(delta.file(), bounds, options_.layout);
   SkippingLcp summary_lcp;
   Totals left_out;
   PairMerge merge;
@@ -253,7 +330,6 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
       kept_digest += (kept - summed) * digest;
     }
     delta.add(merge.key(), merge.lcp(), held, kept);
-    if (kept != held && parts != nullptr) parts->add(delta.sums(), merge.key().size() + 1, held, kept);
   }
   summary.finish(metadata);
   metadata.mutable_read()->set_digest(read_digest);

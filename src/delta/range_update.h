@@ -5,8 +5,6 @@
 #include "base/keyed_hash.h"
 #include "delta/delta_writer.h"
 #include "delta/dropped_keys.h"
-#include "delta/excerpt.h"
-#include "delta/part_seeker.h"
 #include "delta/removals.h"
 #include "exchange/owner/owner_slice.h"
 #include "exchange/owner/slice_channel.h"
@@ -27,7 +25,7 @@ class RangeUpdate {
     Connect connect;
     std::function<void()> check;   // called often; may throw to stop
     bool may_copy_base = true;     // not if very many updates run at once
-    uint64_t keys_per_seek = 100;  // a scan passes so many in the same time
+    uint64_t keys_per_seek = 12;   // a scan passes so many in the same time
   };
   RangeUpdate(const Segment& base, SpillBudget& budget, Options options);
 
@@ -47,10 +45,11 @@ class RangeUpdate {
   void fetch_new_keys(SpillBuffer* dropped);
   void resolve_dropped();
   bool leaves_base_as_it_is() const;
-  bool read_excerpt(const Removals* removals, Excerpt& excerpt) const;
+  bool should_seek(const Removals* removals) const;
+  void apply_by_seeks(DeltaWriter& delta, const Removals* removals, pb::SegmentMetadata& metadata);
   template <typename Cursor>
   void apply(Cursor& base, DeltaWriter& delta, const Removals* removals, bool same_shape,
-             pb::SegmentMetadata& metadata, PartSeeker* parts = nullptr);
+             pb::SegmentMetadata& metadata);
   void join_fetched();
 
   const Segment& base_;

@@ -3,6 +3,7 @@
 #include "delta/base_matcher.h"
 #include "delta/merge_deltas.h"
 #include "delta/range_update.h"
+#include "delta/segment_seeker.h"
 #include "delta/test_segment.h"
 #include "exchange/key_hasher.h"
 
@@ -138,8 +139,7 @@ void expect_every_way_to_read(const Segment& segment, const KeyCounts& keys, std
   ASSERT_TRUE(keys_of(segment) == keys);
   EXPECT_EQ(segment.keys(), totals_of(keys).keys);
   std::optional<SegmentSeeker> seeker;
-  if (segment.has_full_edits()) seeker.emplace(segment);
-  const bool has_positions = segment.has_positions();
+  if (segment.has_positions()) seeker.emplace(segment);
   uint64_t ordinal = 0;
   uint64_t bytes = 0;
   for (const auto& [key, count] : keys) {
@@ -154,8 +154,7 @@ void expect_every_way_to_read(const Segment& segment, const KeyCounts& keys, std
       ASSERT_EQ(seeker->key_at(ordinal + repeat), key);
       ASSERT_EQ(seeker->ordinals_of(key).begin, ordinal);
       ASSERT_EQ(seeker->ordinals_of(key).end, ordinal + count);
-      if (has_positions)
-        ASSERT_EQ(seeker->position_of(ordinal + repeat), bytes + (repeat * (key.size() + 1)));
+      ASSERT_EQ(seeker->position_of(ordinal + repeat), bytes + (repeat * (key.size() + 1)));
     }
     ordinal += count;
     bytes += count * (key.size() + 1);

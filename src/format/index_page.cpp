@@ -82,17 +82,21 @@ void IndexPage::find(std::string_view key, IndexEntry& entry) const {
   if (restarts_.empty()) fail(Fault::kCorrupt, "an index is empty");
   entry =
       std::ranges::upper_bound(restarts_.begin() + 1, restarts_.end(), key, {}, &IndexEntry::separator)[-1];
-  for (size_t shared = common_prefix(entry.separator, key); entry.next < coded_.size(); advance(entry)) {
+  walk_to(key, entry, SIZE_MAX);
+}
+
+bool IndexPage::walk_to(std::string_view key, IndexEntry& entry, size_t most_steps) const {
+  size_t shared = common_prefix(entry.separator, key);
+  if (byte_or_end(entry.separator, shared) > byte_or_end(key, shared)) return false;
+  for (; entry.next < coded_.size() && most_steps-- > 0; advance(entry)) {
     ByteReader fields(std::string_view(coded_).substr(entry.next));
     const uint64_t lcp = fields.varint();
-    if (lcp > shared) {  // it differs from the key where this one does
-      if (byte_or_end(entry.separator, shared) > byte_or_end(key, shared)) return;
-      continue;
-    }
+    if (lcp > shared) continue;  // it differs from the key where this one does
     const std::string_view rest = fields.sized();
     shared = lcp + common_prefix(rest, key.substr(lcp));
-    if (byte_or_end(rest, shared - lcp) > byte_or_end(key, shared)) return;
+    if (byte_or_end(rest, shared - lcp) > byte_or_end(key, shared)) return true;
   }
+  return false;
 }
 
 void IndexPage::find(uint64_t IndexEntry::* measure, uint64_t goal, IndexEntry& entry) const {
