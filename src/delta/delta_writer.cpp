@@ -16,6 +16,13 @@ uint64_t bytes_before(const Segment& segment, uint64_t ordinal) {
   return bytes;
 }
 
+// A delta that is too small for the job's model shares it with others in a bundle.
+std::shared_ptr<const KeyModel> model_for(const Segment& base, uint64_t bytes,
+                                          const std::shared_ptr<const KeyModel>& job_model) {
+  auto model = base.model_for_new_layers(bytes);
+  return model->empty() && job_model && bytes >= kWorthPackingBytes ? job_model : model;
+}
+
 }  // namespace
 
 DeltaWriter::DeltaWriter(std::unique_ptr<Medium> out, const Segment& base, const Bounds& bounds,
@@ -23,7 +30,7 @@ DeltaWriter::DeltaWriter(std::unique_ptr<Medium> out, const Segment& base, const
                          const std::shared_ptr<const KeyModel>& job_model)
     : base_(base),
       file_(std::move(out), {.codec = added_bytes < kWorthPackingBytes ? Codec::kNone : Codec::kQuick},
-            base.model_for_new_layers(added_bytes, job_model)) {
+            model_for(base, added_bytes, job_model)) {
   if (ordinal == 0) return;
   cut_below_ = bounds.from;
   edits_.remove(ordinal, bytes_before(base, ordinal));

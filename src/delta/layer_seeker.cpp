@@ -8,7 +8,9 @@ LayerSeeker::LayerSeeker(const KeyFile& file)
       blocks_{Block{BlockIterator(file.key_model())}, Block{BlockIterator(file.key_model())}} {}
 
 LayerSeeker::Block& LayerSeeker::block_with(uint64_t ordinal) {
-  const auto has_it = [&](const Block& block) { return block.all.begin <= ordinal && ordinal < block.all.end; };
+  const auto has_it = [&](const Block& block) {
+    return block.all.begin <= ordinal && ordinal < block.all.end;
+  };
   if (!has_it(blocks_[latest_])) latest_ = 1 - latest_;
   Block& block = blocks_[latest_];
   if (has_it(block)) return block;

@@ -92,11 +92,13 @@ class Composer {
 
 }  // namespace
 
-void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out) {
+void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out,
+                  bool for_bundle) {
   if (!has_full_edits(top)) fail_to_fit();
   pb::SegmentMetadata merged = read_metadata(top).segment();
   std::vector<const KeyFile*> files{&top};
   uint64_t text_bytes = top.index().head().text_bytes;
+  auto model = top.key_model();  // of the lowest that has one
   const Segment* below = &parent;
   for (;; below = below->parent()) {
     const pb::SegmentMetadata& lower = below->metadata();
@@ -104,6 +106,7 @@ void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std:
     if (files.size() >= deltas || below->parent() == nullptr || !has_full_edits(below->top())) break;
     files.insert(files.begin(), &below->top());
     text_bytes += below->top().index().head().text_bytes;
+    if (!below->top().key_model()->empty()) model = below->top().key_model();
     *merged.mutable_parent() = lower.parent();
     merged.set_parent_digest(lower.parent_digest());
     merged.mutable_change()->set_from(std::string(std::max(merged.change().from(), lower.change().from())));
@@ -111,7 +114,7 @@ void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std:
   // A tiny one is soon merged again, and every look-up reads all of it.
   const Codec codec = text_bytes < 16 << 10 ? Codec::kFast : Codec::kQuick;
   KeyFileWriter file(std::move(out), {.codec = codec, .start_sync = true},
-                     below->model_for_new_layers(text_bytes / 3 * 2));
+                     for_bundle ? model : below->model_for_new_layers(text_bytes / 3 * 2, model));
   const uint64_t grown_bytes = Composer(files, file).write(merged.kept().keys());
   if (below->metadata().kept().bytes() + grown_bytes != merged.kept().bytes()) fail_to_fit();
   copy_parts(top, file);

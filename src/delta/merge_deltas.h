@@ -6,7 +6,8 @@ namespace prefixsort {
 
 // Writes `top` again as one delta that does what so many do in turn, itself included, or all that can be
 // merged if those are fewer. It does not read what they rest on. The metadata's `change` stays that of the
-// top's job, whose report may yet need it.
-void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out);
+// top's job, whose report may yet need it. One that is `for_bundle` keeps a model however small it is.
+void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out,
+                  bool for_bundle = false);
 
 }  // namespace prefixsort

@@ -36,7 +36,8 @@ void PrefixTracker::change(std::string_view key, Ordinals held, uint64_t count) 
     const auto beyond = below.first == lcp ? lcp_and_length(last_[1]) : lcp_and_length({held.end + 1});
     second_lcp = std::max(second_lcp, beyond.first);
   }
-  const size_t lengthened = distinguishing_prefix(length, 1, lcp) - distinguishing_prefix(length, 1, second_lcp);
+  const size_t lengthened =
+      distinguishing_prefix(length, 1, lcp) - distinguishing_prefix(length, 1, second_lcp);
   const auto share = [&](uint64_t repeats) {
     return repeats == 0 ? 0 : (repeats * distinguishing_prefix(key.size(), repeats, lcp)) + lengthened;
   };

@@ -231,7 +231,8 @@ void RangeUpdate::write(std::unique_ptr<Medium> out, const Removals* removals, b
 }
 
 // Gives just what `apply` does.
-void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals, pb::SegmentMetadata& metadata) {
+void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals,
+                                 pb::SegmentMetadata& metadata) {
   constexpr uint64_t kSeeksPerCheck = 64;
   const bool unique = options_.layout.unique();
   SegmentSeeker seeker(base_);

@@ -23,9 +23,9 @@ class RangeUpdate {
     size_t sources = 0;
     uint64_t shuffle_seed = 0;
     Connect connect;
-    std::function<void()> check;   // called often; may throw to stop
-    bool may_copy_base = true;     // not if very many updates run at once
-    uint64_t keys_per_seek = 12;   // a scan passes so many in the same time
+    std::function<void()> check;  // called often; may throw to stop
+    bool may_copy_base = true;    // not if very many updates run at once
+    uint64_t keys_per_seek = 12;  // a scan passes so many in the same time
   };
   RangeUpdate(const Segment& base, SpillBudget& budget, Options options);
 

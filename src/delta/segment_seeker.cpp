@@ -3,7 +3,9 @@
 namespace prefixsort {
 
 SegmentSeeker::SegmentSeeker(const Segment& segment)
-    : removes_keys_(segment.removes_keys()), own_(segment.top()), edits_(segment.top(), &segment.edit_index()) {
+    : removes_keys_(segment.removes_keys()),
+      own_(segment.top()),
+      edits_(segment.top(), &segment.edit_index()) {
   if (segment.parent() != nullptr) parent_ = std::make_unique<SegmentSeeker>(*segment.parent());
 }
 

@@ -179,7 +179,8 @@ bool StoredBlockCursor::seek_key(std::string_view key) {
   if (index_->head().blocks == 0) return false;
   if (const uint64_t offset = block_.offset; block_.keys > 0 && page_->walk_to(key, block_, kNearBlocks)) {
     const uint64_t step = block_.offset - offset;
-    scanned_bytes_ = step <= kNearBytes ? std::min(scanned_bytes_ + block_.bytes, kMostAheadBytes) : scanned_bytes_ / 8;
+    scanned_bytes_ =
+        step <= kNearBytes ? std::min(scanned_bytes_ + block_.bytes, kMostAheadBytes) : scanned_bytes_ / 8;
     return true;
   }
   index_->top().find(key, top_);

@@ -147,7 +147,8 @@ Target damaged_file(const Keys& sample) {
     for (const bool tiny : {false, true})
       target.seeds.push_back(read_file(write_keys(keys, each, {.tiny = tiny}).path()));
   }
-  write_bundle({{1, "another member"}, {2, target.seeds.back()}}, new_file("bundle"));
+  std::map<uint64_t, Member> members{{1, {"another member"}}, {2, Member::of(target.seeds.front())}};
+  write_bundle(members, new_file("bundle"));
   target.seeds.push_back(read_file("bundle"));
   return target;
 }

@@ -4,11 +4,9 @@
 
 namespace prefixsort {
 
-// A *parcel* is a key file that travels in a shorter form than it is stored in. A recovery file leaves out
-// the order if its target has that. A delta that is too small to hold a model borrows the job's, which is not
-// sent.
+// A *parcel* is a recovery file that travels without its order, since its target has that.
 
-// Writes the file again, with this model and with the order that `order` has. Both ends use it.
+// Writes the file again, with this model and with the order that `order` has.
 void rewrite_key_file(const KeyFile& file, const KeyFile& order, std::shared_ptr<const KeyModel> model,
                       std::unique_ptr<Medium> out);
 

@@ -45,16 +45,15 @@ pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& c
 }
 
 void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::FileName& name) {
-  std::optional<KeyFile> earlier;
-  if (name.kind() == pb::KIND_RECOVERY) {
-    const auto names = node.store.names(name.job(), pb::KIND_RECOVERY, name.id());
-    if (names.empty()) fail(Fault::kMissing, "there is no earlier recovery file to take the order from");
-    node.store.check_on_failure(names.front(),
-                                [&] { earlier.emplace(node.store.open(names.front())).check(); });
-  }
+  std::unique_ptr<KeyFile> earlier;
+  const auto names = node.store.names(name.job(), pb::KIND_RECOVERY, name.id());
+  if (names.empty()) fail(Fault::kMissing, "there is no earlier recovery file to take the order from");
+  node.store.check_on_failure(names.front(), [&] {
+    earlier = std::make_unique<KeyFile>(node.store.open(names.front()));
+    earlier->check();
+  });
   const Draft stored(node.store.draft_path());
-  rewrite_key_file(parcel, earlier ? *earlier : parcel, earlier ? parcel.key_model() : KeyModel::none(),
-                   medium_of(File::create(stored.path())));
+  rewrite_key_file(parcel, *earlier, parcel.key_model(), medium_of(File::create(stored.path())));
   node.store.publish(stored.path(), name, {.reads_back = true});
 }
 

@@ -54,23 +54,74 @@ void flatten_layer(NodeContext& node, const FileKey& key, bool tries_models) {
   });
 }
 
-void merge_layers(Store& store, const FileKey& top, bool at_any_size) {
-  const size_t deltas = deltas_to_merge(store.stack_of(top), at_any_size);
-  if (deltas == 0) return;
-  replace(store, top, [&](const Segment& segment, File out) {
+// Small merged deltas, which wait for others of their job, to share a bundle.
+class MergedDeltas {
+ public:
+  explicit MergedDeltas(Store& store) : store_(store) {}
+  MergedDeltas(const MergedDeltas&) = delete;
+  MergedDeltas& operator=(const MergedDeltas&) = delete;
+  ~MergedDeltas() { publish(); }
+
+  void add(const pb::FileName& name, Member member) {
+    constexpr uint64_t kMostBytes = 1 << 20;
+    const std::pair group(name.job(), member.model->id());
+    if (group != group_ || bytes_ > kMostBytes) publish();
+    group_ = group;
+    bytes_ += member.bytes.size();
+    members_[name.id()] = std::move(member);
+  }
+
+ private:
+  void publish() {
+    attempt([&] {
+      while (!members_.empty()) {
+        const Draft bundle(store_.draft_path());
+        std::vector<pb::FileName> names;
+        for (const uint64_t id : write_bundle(members_, File::create(bundle.path())))
+          names.push_back(file_name(group_.first, pb::KIND_LAYER, id));
+        store_.publish_all(bundle.path(), names, {.replaces = true, .reads_back = true});
+      }
+    });
+    members_.clear();
+    bytes_ = 0;
+  }
+
+  Store& store_;
+  std::pair<uint64_t, uint64_t> group_;  // their job and model
+  std::map<uint64_t, Member> members_;
+  uint64_t bytes_ = 0;
+};
+
+void merge_layers(Store& store, const FileKey& top, bool at_any_size, MergedDeltas* small = nullptr) {
+  constexpr uint64_t kSmallTextBytes = 512 << 10;
+  const LayerStack stack = store.stack_of(top);
+  const auto due = std::span(stack).last(deltas_to_merge(stack, at_any_size));
+  if (due.empty()) return;
+  const auto merge = [&](const Segment& segment, std::unique_ptr<Medium> out, bool for_bundle) {
     if (segment.parent() == nullptr) fail(Fault::kMissing, "it has just been flattened");
-    merge_deltas(segment.top(), *segment.parent(), deltas, medium_of(std::move(out)));
-  });
+    merge_deltas(segment.top(), *segment.parent(), due.size(), std::move(out), for_bundle);
+  };
+  if (small == nullptr || sum_of(due, &LayerFigures::text_bytes) > kSmallTextBytes ||
+      sum_of(due, &LayerFigures::stored_bytes) > kSmallTextBytes) {
+    return replace(store, top, [&](const Segment& segment, File out) {
+      merge(segment, medium_of(std::move(out)), false);
+    });
+  }
+  const pb::FileName name = as_kind(to_name(top), pb::KIND_LAYER);
+  std::string merged;
+  store.check_on_failure(name, [&] { merge(store.open_segment(name), medium_in(merged), true); });
+  small->add(name, Member::of(std::move(merged)));
 }
 
 }  // namespace
 
-void merge_with_small_layers(Store& store, std::string& delta) {
+void merge_with_small_layers(Store& store, Member& delta) {
   constexpr uint64_t kMostTextBytes = 256 << 10;  // about a millisecond's work
   constexpr uint64_t kTinyBytes = 4 << 10;        // larger ones come too seldom to delay a commit for
-  if (delta.size() > kTinyBytes) return;
+  if (delta.bytes.size() > kTinyBytes / (delta.model->empty() ? 1 : 2)) return;
+  delta.drop_model();
   attempt([&] {
-    const KeyFile top(medium_in(delta));
+    const KeyFile top(medium_in(delta.bytes));
     const pb::SegmentMetadata metadata = read_metadata(top).segment();
     LayerStack stack = store.stack_of(to_key(metadata.parent()));
     stack.push_back(figures_of(top, metadata));
@@ -82,7 +133,7 @@ void merge_with_small_layers(Store& store, std::string& delta) {
     const pb::FileName parent = as_kind(metadata.parent(), pb::KIND_LAYER);
     store.check_on_failure(
         parent, [&] { merge_deltas(top, store.open_segment(parent), due.size(), medium_in(merged)); });
-    delta = std::move(merged);
+    delta.bytes = std::move(merged);
   });
 }
 
@@ -121,7 +172,8 @@ bool Compactor::pass() {
   for (const FileKey& base : node_.store.bases())
     std::ranges::copy(plan_compactions(node_.store.stacks_on(base)), std::back_inserter(plan));
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
-  std::ranges::sort(plan, {}, &Compaction::flattens);
+  std::ranges::sort(plan, {}, [](const Compaction& one) { return std::pair(one.flattens, one.layer); });
+  std::optional<MergedDeltas> merged(node_.store);
   const int64_t stale_ms = steady_ms() + std::max<int64_t>(1000, 20 * (steady_ms() - began_ms));
   bool put_off = false;
   for (const Compaction& one : plan) {
@@ -131,7 +183,8 @@ bool Compactor::pass() {
     }
     const auto work = [&] {
       const std::lock_guard turn(one_at_a_time);
-      one.flattens ? flatten_layer(node_, one.layer, true) : merge_layers(node_.store, one.layer, false);
+      if (one.flattens) merged.reset();
+      merged ? merge_layers(node_.store, one.layer, false, &*merged) : flatten_layer(node_, one.layer, true);
     };
     if (attempt(work) && steady_ms() > stale_ms) return true;
   }

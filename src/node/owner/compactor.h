@@ -7,7 +7,7 @@
 namespace prefixsort {
 
 // For a tiny delta in memory, before it is stored: does the merge that is due, if that is a small one.
-void merge_with_small_layers(Store& store, std::string& delta);
+void merge_with_small_layers(Store& store, Member& delta);
 
 // Call it for each new delta. Every reader holds a block and a key of each layer, so if those would not fit a
 // merge's memory, or the compactor is far behind, this merges or flattens at once. A failure is only logged.

@@ -2,9 +2,6 @@
 
 #include "base/log.h"
 #include "delta/bundle.h"
-#include "exchange/recovery/parcel.h"
-#include "exchange/recovery/recovery_file.h"
-#include "format/record_file.h"
 #include "node/copies/repairing.h"
 #include "node/owner/compactor.h"
 #include "protocol/calls.h"
@@ -13,45 +10,16 @@ namespace prefixsort {
 namespace {
 
 // Leaves out those whose parents are not here.
-void store_bundled(NodeContext& node, uint64_t job, std::map<uint64_t, std::string> deltas, bool are_own) {
-  constexpr uint64_t kFullBundleBytes = 256 << 10;  // its last member keeps all of it on the disk
+void store_bundled(NodeContext& node, uint64_t job, std::map<uint64_t, Member> deltas, bool are_own) {
+  for (auto& [attempt, delta] : deltas) merge_with_small_layers(node.store, delta);
   while (!deltas.empty()) {
-    std::map<uint64_t, std::string> members;
-    std::vector<pb::FileName> names;
-    for (uint64_t bytes = 0; !deltas.empty() && bytes < kFullBundleBytes;) {
-      auto& [attempt, delta] = *members.insert(deltas.extract(deltas.begin())).position;
-      merge_with_small_layers(node.store, delta);
-      bytes += delta.size();
-      names.push_back(file_name(job, pb::KIND_SEGMENT, attempt));
-    }
     const Draft bundle(node.store.draft_path());
-    write_bundle(members, File::create(bundle.path()));
+    std::vector<pb::FileName> names;
+    for (const uint64_t attempt : write_bundle(deltas, File::create(bundle.path())))
+      names.push_back(file_name(job, pb::KIND_SEGMENT, attempt));
     if (are_own) node.accounts.save(job);  // so the counts of finished work outlive any crash
     node.store.publish_all(bundle.path(), names, {.reads_back = true});
   }
-}
-
-std::optional<pb::StoreDeltas::Delta> pack_parcel(std::string& delta,
-                                                  const std::shared_ptr<const KeyModel>& model) {
-  constexpr uint64_t kLeastKeys = 16;  // or most of the file is not keys
-  const KeyFile stored(medium_in(delta));
-  if (model->empty() || !stored.key_model()->empty() || stored.keys() < kLeastKeys) return std::nullopt;
-  std::string packed;
-  rewrite_key_file(stored, stored, model, medium_in(packed));
-  const RecordFile::Slot slot = RecordFile(*medium_in(packed)).model_slot();
-  pb::StoreDeltas::Delta parcel;
-  parcel.set_data(packed.erase(slot.offset, slot.bytes));
-  parcel.set_model_offset(slot.offset);
-  return parcel;
-}
-
-std::string unpack_parcel(const pb::StoreDeltas::Delta& parcel, const KeyModel& model) {
-  std::string packed = parcel.data();
-  packed.insert(std::min(parcel.model_offset(), packed.size()), model.stored());
-  const KeyFile file(medium_in(packed));
-  std::string delta;
-  rewrite_key_file(file, file, KeyModel::none(), medium_in(delta));
-  return delta;
 }
 
 // The calls that take a group's deltas to their second holders. A failure is only logged, since the leader
@@ -102,12 +70,13 @@ class Shipments {
     pb::StoreDeltas& store = *request.mutable_store_deltas();
     for (const SmallDelta* one : open_.at(tag)) {
       pb::StoreDeltas::Delta& delta = *store.add_deltas();
-      if (as_parcels && one->parcel) {
-        delta = *one->parcel;
-        store.set_model_id(one->model->id());
-      } else {
-        delta.set_data(one->bytes);
+      Member member = one->member;
+      if (!as_parcels) member.drop_model();
+      if (!member.model->empty()) {
+        delta.set_model_offset(member.model_offset);
+        store.set_model_id(member.model->id());
       }
+      delta.set_data(std::move(member.bytes));
       delta.set_attempt(one->task.id());
     }
     const bool is_repeated = open_.at(tag).front()->is_repeated || !as_parcels;
@@ -140,11 +109,10 @@ class Shipments {
 }  // namespace
 
 void store_small_delta(NodeContext& node, uint64_t job, DeltaGroups::Ticket& ticket, SmallDelta& delta) {
-  if (delta.target) delta.parcel = pack_parcel(delta.bytes, delta.model);
-  ticket.join(delta, delta.bytes.size(), [&](std::span<SmallDelta* const> group) {
+  ticket.join(delta, delta.member.bytes.size(), [&](std::span<SmallDelta* const> group) {
     Shipments shipments(node, job, group);  // so that all disks sync at the same time
-    std::map<uint64_t, std::string> deltas;
-    for (const SmallDelta* one : group) deltas[one->task.id()] = one->bytes;
+    std::map<uint64_t, Member> deltas;
+    for (const SmallDelta* one : group) deltas[one->task.id()] = one->member;
     try {
       store_bundled(node, job, std::move(deltas), true);
     } catch (const Error&) {
@@ -161,9 +129,10 @@ pb::StoredDeltas receive_deltas(NodeContext& node, uint64_t job, const pb::Store
   const auto model = KeyModel::find(request.model_id());
   reply.set_lacks_model(!model);
   if (!model) return reply;
-  std::map<uint64_t, std::string> deltas;
+  std::map<uint64_t, Member> deltas;
   for (const pb::StoreDeltas::Delta& delta : request.deltas())
-    deltas[delta.attempt()] = delta.has_model_offset() ? unpack_parcel(delta, *model) : delta.data();
+    deltas[delta.attempt()] = {delta.data(), delta.model_offset(),
+                               delta.has_model_offset() ? model : KeyModel::none()};
   store_bundled(node, job, std::move(deltas), false);
   for (const pb::StoreDeltas::Delta& delta : request.deltas()) {
     for (const pb::FileName& name : node.store.names(job, pb::KIND_SEGMENT, delta.attempt())) {

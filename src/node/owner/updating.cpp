@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "delta/base_matcher.h"
 #include "delta/range_update.h"
-#include "exchange/recovery/parcel.h"
 #include "node/copies/repairing.h"
 #include "node/origin/removal_lists.h"
 #include "node/owner/compactor.h"
@@ -90,7 +89,8 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
 // A delta that is being written. It gets a file only once it is no longer small.
 class DeltaDraft : public Medium {
  public:
-  DeltaDraft(std::string& small, const Draft& large) : small_(small), large_(large) {}
+  DeltaDraft(std::string& small, uint64_t most_bytes, const Draft& large)
+      : small_(small), most_bytes_(most_bytes), large_(large) {}
 
   const Path& path() const override { return large_.path(); }
   uint64_t size() const override { return 0; }
@@ -98,7 +98,7 @@ class DeltaDraft : public Medium {
     invariant(false, "a draft is only written");
   }
   void append(std::string_view bytes) override {
-    if (!file_ && small_.size() + bytes.size() > SmallDelta::kMostBytes) {
+    if (!file_ && small_.size() + bytes.size() > most_bytes_) {
       file_ = medium_of(File::create(path()));
       file_->append(std::exchange(small_, {}));
     }
@@ -111,18 +111,10 @@ class DeltaDraft : public Medium {
 
  private:
   std::string& small_;
+  uint64_t most_bytes_;
   const Draft& large_;
   std::unique_ptr<Medium> file_;
 };
-
-pb::Receipt send_delta(NodeContext& node, const Draft& delta, const pb::FileName& name, NodeId target,
-                       const std::shared_ptr<const KeyModel>& model, Charge charge, const Task& task) {
-  const KeyFile stored(File::open(delta.path()));
-  const bool is_parcel = !model->empty() && stored.key_model()->empty() && stored.keys() > 0;
-  const Draft parcel(node.store.draft_path());
-  if (is_parcel) rewrite_key_file(stored, stored, model, medium_of(File::create(parcel.path())));
-  return send_draft(node, is_parcel ? parcel : delta, name, target, charge, task, is_parcel);
-}
 
 // Stores what `write` makes, here and on the base's other holder.
 void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
@@ -130,16 +122,20 @@ void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, c
                  const std::function<pb::SegmentMetadata(std::unique_ptr<Medium>)>& write) {
   DeltaGroups::Ticket ticket(node.delta_groups, job);
   SmallDelta delta{.task = task, .is_repeated = command.funds().earlier().recovery_begun()};
+  const auto model = node.plan(job, command.plan_epoch())->plan.packing.model;
+  std::string small;
   const Draft large(node.store.draft_path());
-  const pb::SegmentMetadata metadata = node.store.check_on_failure(
-      command.update().base(), [&] { return write(std::make_unique<DeltaDraft>(delta.bytes, large)); });
+  const pb::SegmentMetadata metadata = node.store.check_on_failure(command.update().base(), [&] {
+    return write(std::make_unique<DeltaDraft>(small, SmallDelta::kMostBytes + model->stored().size(), large));
+  });
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
   if (command.has_recovery_target() && !metadata.change().none()) {
     outcome.mutable_spending()->set_recovery_begun(true);
     delta.target = command.recovery_target();
-    delta.model = node.plan(job, command.plan_epoch())->plan.packing.model;
   }
-  if (!delta.bytes.empty()) {
+  if (!small.empty()) {
+    delta.member = Member::of(std::move(small));
+    if (delta.member.model->id() != model->id()) delta.member.drop_model();
     task.check();
     store_small_delta(node, job, ticket, delta);
     if (delta.receipt)
@@ -148,8 +144,7 @@ void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, c
     ticket.give_up();
     try {
       const Charge charge{job, Counter::kReplication, false, delta.is_repeated};
-      if (delta.target)
-        *outcome.add_receipts() = send_delta(node, large, name, *delta.target, delta.model, charge, task);
+      if (delta.target) *outcome.add_receipts() = send_draft(node, large, name, *delta.target, charge, task);
     } catch (const Error& error) {
       log("delta_not_sent", "{}", error.what());  // the leader will see that it has one copy
     }

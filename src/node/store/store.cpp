@@ -32,9 +32,11 @@ bool try_to_link(const Path& from, const Path& to) {
 }
 
 void copy_through(const Draft& draft, const File& from, const Path& to) {
-  const File copy = File::create(draft.path());
-  copy.write_at(0, from.read_at(0, from.size()));
-  copy.sync();
+  if (!try_to_link(from.path(), draft.path())) {
+    const File copy = File::create(draft.path());
+    copy.write_at(0, from.read_at(0, from.size()));
+    copy.sync();
+  }
   move_file(draft.path(), to);
 }
 
@@ -113,7 +115,10 @@ size_t Store::publish_all(const Path& draft, std::span<const pb::FileName> names
   if (names.front().kind() != pb::KIND_CHUNK && !is_small && is_cache_crowded()) file.drop_cache();
 
   const std::lock_guard lock(changing_);
-  std::erase_if(arrivals, [&](Stored& stored) { return !admits(stored, how.replaces); });
+  std::erase_if(arrivals, [&](Stored& stored) {
+    return (how.replaces && names.size() > 1 && !files_.contains(stored.key())) ||
+           !admits(stored, how.replaces);
+  });
   if (arrivals.empty()) return 0;
   const uint64_t job = names.front().job();
   const auto in_place = [&](const Stored& stored) {

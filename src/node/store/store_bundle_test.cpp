@@ -25,8 +25,9 @@ std::string delta_with(const VersionedStore& store, const std::string& key, uint
 // The last member has no parent.
 size_t add_bundle(const VersionedStore& store) {
   const Draft draft(store->draft_path());
-  write_bundle({{1, delta_with(store, "one")}, {2, delta_with(store, "two")}, {3, delta_with(store, "x", 9)}},
-               File::create(draft.path()));
+  std::map<uint64_t, Member> members{
+      {1, {delta_with(store, "one")}}, {2, {delta_with(store, "two")}}, {3, {delta_with(store, "x", 9)}}};
+  write_bundle(members, File::create(draft.path()));
   return store->publish_all(draft.path(), std::array{member(1), member(2), member(3)}, {.reads_back = true});
 }
 

@@ -7,6 +7,7 @@
 #include "delta/bundle.h"
 #include "delta/segment.h"
 #include "exchange/recovery/recovery_file.h"
+#include "format/record_file.h"
 #include "load/chunk_file.h"
 
 namespace prefixsort {
@@ -43,6 +44,8 @@ Content content_of(const KeyFile& keys, const Path& path, uint64_t bytes, const 
   }
   if (name.kind() == pb::KIND_SEGMENT) content.figures = figures_of(keys, info.segment());
   content.others_bytes = bytes - keys.bytes();
+  if (content.others_bytes > 0 && keys.is_indexed())
+    content.others_bytes += keys.index().file().model_slot().bytes;
   content.runs = {info.bytes(), info.runs_digest()};
   info.clear_runs_digest();
   *info.mutable_name() = name;
