@@ -13,6 +13,28 @@
 #include "protocol/timing.h"
 
 namespace prefixsort {
+namespace {
+
+// How many times as long as most each node took for its sort, where that was long enough to tell.
+std::vector<double> slowness_of(const JobSetting& job) {
+  constexpr int64_t kLeastMs = 250;
+  std::vector<double> bytes(job.nodes(), 1);
+  for (const auto& [source, metadata] : job.files.sources)
+    bytes[origin_of(source)] += static_cast<double>(metadata.input().totals().bytes());
+  std::vector<std::pair<double, NodeId>> paces;
+  for (const auto& [node, ms] : job.sort_ms)
+    paces.emplace_back(static_cast<double>(ms + 1) / bytes[node], node);
+  std::ranges::sort(paces);
+  std::vector<double> slowness(job.nodes(), 1);
+  for (const auto& [pace, node] : paces) {
+    const auto [usual_pace, usual] = paces[(paces.size() - 1) / 2];
+    if (job.sort_ms.at(node) > std::max(kLeastMs, job.sort_ms.at(usual)))
+      slowness[node] = std::clamp(0.9 * pace / usual_pace, 1.0, 2.0);
+  }
+  return slowness;
+}
+
+}  // namespace
 
 // One range that pays for itself may prove enough for the rest. If the job is stuck again, its changes cost
 // more than they prove.
@@ -157,7 +179,7 @@ std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
 void Scheduler::list_updates() {
   // A range takes a few microseconds here, so this keeps to about a hundredth of the core.
   next_listing_ms_ = job_.now_ms() + std::max(survey_ms(load_.size()), std::ssize(pending_updates_) / 2);
-  held_.assign(load_.size(), {});
+  std::vector<std::pair<uint32_t, std::vector<NodeId>>> choices;
   for (const uint32_t turn : std::set(pending_updates_)) {
     Range& range = ranges_[queue_[turn]];
     std::vector<NodeId> holders = base_holders(queue_[turn]);
@@ -168,7 +190,26 @@ void Scheduler::list_updates() {
       pending_.insert(pending_updates_.extract(turn));
       continue;
     }
-    std::ranges::sort(holders, {}, [&](NodeId node) { return load_[node] + held_[node].first.size(); });
+    choices.emplace_back(turn, std::move(holders));
+  }
+  // Often all start at once, and none can be taken over. So each goes to the holder that would end sooner,
+  // and chooses again once it has seen where the others went.
+  constexpr int kRounds = 4;
+  const std::vector<double> slowness = slowness_of(job_);
+  std::vector<uint64_t> weights;
+  for (const unsigned open : load_) weights.push_back(open * total_weight_ / ranges_.size());
+  for (int round = 0; round < kRounds; ++round) {
+    for (auto& [turn, holders] : choices) {
+      const uint64_t weight = ranges_[queue_[turn]].weight;
+      if (round > 0) weights[holders.front()] -= weight;
+      std::ranges::sort(holders, {}, [&](NodeId node) {
+        return slowness[node] * static_cast<double>(weights[node] + weight);
+      });
+      weights[holders.front()] += weight;
+    }
+  }
+  held_.assign(load_.size(), {});
+  for (const auto& [turn, holders] : choices) {
     held_[holders.front()].first.push_back(turn);
     for (const NodeId node : std::span(holders).subspan(1))
       held_[node].second.emplace_front(turn, holders.front());
@@ -195,18 +236,19 @@ unsigned Scheduler::update_slots(const SourceSet& source_set) const {
 void Scheduler::hand_out_updates(const SourceSet& source_set) {
   if (pending_updates_.empty()) return;
   if (job_.now_ms() >= next_listing_ms_ || held_.size() != load_.size()) list_updates();
+  const unsigned slots = update_slots(source_set);
   const auto next_for = [&](NodeId node) -> std::optional<uint32_t> {
     Held& held = held_[node];
     while (!held.first.empty() && !pending_updates_.contains(held.first.front())) held.first.pop_front();
     if (!held.first.empty()) return held.first.front();
     std::erase_if(held.second, [&](const auto& other) { return !pending_updates_.contains(other.first); });
     for (const auto& [turn, first] : held.second) {
-      if (load_[first] + held_[first].first.size() > load_[node] + 2 || !job_.picker.rested(first))
+      if (load_[first] + held_[first].first.size() > std::max(load_[node] + 2, slots) ||
+          !job_.picker.rested(first))
         return turn;
     }
     return std::nullopt;
   };
-  const unsigned slots = update_slots(source_set);
   const std::vector<NodeId> nodes = owners(slots);
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
