@@ -146,6 +146,7 @@ void expect_every_way_to_read(const Segment& segment, const KeyCounts& keys, std
     if (random() % 64 == 0) {
       EXPECT_EQ(SegmentCursor(segment, {key}).ordinal(), ordinal);
       EXPECT_LE(SegmentCursor(segment, {segment.key_near(ordinal)}).ordinal(), ordinal);
+      if (segment.has_full_edits()) EXPECT_EQ(segment.key_near(ordinal + count - 1), key);
       const Bounds bounds{key.substr(0, key.size() / 2), key};
       EXPECT_TRUE(keys_of(segment, bounds) == keys_within({keys}, bounds));
     }

@@ -4,13 +4,15 @@ namespace prefixsort {
 
 SegmentSeeker::SegmentSeeker(const Segment& segment)
     : removes_keys_(segment.removes_keys()),
-      own_(segment.top()),
+
       edits_(segment.top(), &segment.edit_index()) {
+  if (segment.top().is_indexed()) own_ = std::make_unique<LayerSeeker>(segment.top());
+  if (!own_) old_.emplace(segment.top());
   if (segment.parent() != nullptr) parent_ = std::make_unique<SegmentSeeker>(*segment.parent());
 }
 
 Ordinals SegmentSeeker::ordinals_of(std::string_view key) {
-  const auto [begin, end] = own_.ordinals_of(key);
+  const auto [begin, end] = own_->ordinals_of(key);
   if (!parent_) return {begin, end};
   const auto kept_below = [&](uint64_t ordinal) {
     if (!removes_keys_) return ordinal;
@@ -32,15 +34,17 @@ SegmentSeeker::Shares SegmentSeeker::shares_at(uint64_t ordinal) {
 }
 
 std::string_view SegmentSeeker::key_at(uint64_t ordinal) {
+  if (old_ && old_->seek_ordinal(ordinal)) return old_->entry().key;
+  if (old_) fail(Fault::kCorrupt, "a delta does not fit its parent");
   const Shares shares = shares_at(ordinal);
-  return shares.is_own ? own_.key_at(shares.own_ordinal) : parent_->key_at(shares.parent_ordinal);
+  return shares.is_own ? own_->key_at(shares.own_ordinal) : parent_->key_at(shares.parent_ordinal);
 }
 
 uint64_t SegmentSeeker::position_of(uint64_t ordinal) {
   const Shares shares = shares_at(ordinal);
   const uint64_t below =
       parent_ ? parent_->position_of(shares.parent_ordinal) - edits_.before().removed_bytes : 0;
-  return below + own_.position_of(shares.own_ordinal);
+  return below + own_->position_of(shares.own_ordinal);
 }
 
 }  // namespace prefixsort

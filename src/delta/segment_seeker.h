@@ -12,7 +12,7 @@ class SegmentSeeker {
   explicit SegmentSeeker(const Segment& segment);
 
   Ordinals ordinals_of(std::string_view key);
-  // Valid until the next call.
+  // Valid until the next call. This alone also works on a whole file of an older version.
   std::string_view key_at(uint64_t ordinal);
 
   // The bytes of the keys before it, each with an LF.
@@ -28,7 +28,8 @@ class SegmentSeeker {
   Shares shares_at(uint64_t ordinal);
 
   bool removes_keys_;
-  LayerSeeker own_;
+  std::unique_ptr<LayerSeeker> own_;
+  std::optional<KeyFileCursor> old_;  // in its place
   EditCursor edits_;
   std::unique_ptr<SegmentSeeker> parent_;
 };
