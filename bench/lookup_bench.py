@@ -15,6 +15,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -48,12 +49,13 @@ class Bench:
         self.options, self.product = options, product
         self.lines = self.visible = product.work / "lines"
         run([options.binary, "sort", *options.input.iterdir(), "-o", self.lines])
-        self.submit("t")
+        self.submit("t", options.input)
         self.nodes = product.ask("cluster", "status", "--json")["nodes"]
 
-    def submit(self, table: str) -> float:
-        start, files = time.monotonic(), self.options.input / "*"
-        run(self.product.command("submit", table, "--shared", files, "--mirror", "before-commit"))
+    def submit(self, table: str, folder: Path) -> float:
+        start = time.monotonic()
+        job = run(self.product.command("submit", table, "--shared", folder / "*", "--detach")).strip()
+        run(self.product.command("job", "wait", job, "--mirrored"))
         return time.monotonic() - start
 
     def load(self, title: str, without: str = "", **settings: object) -> None:
@@ -114,11 +116,12 @@ class Bench:
 
     def beside_nights(self, title: str, without: str = "", **settings: object) -> None:
         def night() -> float:
-            seconds = self.submit("u")
+            seconds = self.submit("u", self.options.night or self.options.input)
             run(self.product.command("rm", "u"))
             return seconds
 
-        alone, beside = [night() for _ in range(3)], []
+        alone, beside = [night() for _ in range(self.options.nights)], []
+        settings["trace"] = trace = self.product.work / "trace"
         with ThreadPoolExecutor() as pool:
             loading = pool.submit(self.load, title, without, seconds=3 + 1.5 * sum(alone), **settings)
             time.sleep(4)  # while it reads the lines, and connects
@@ -127,6 +130,9 @@ class Bench:
             loading.result()
         medians = [statistics.median(times) for times in (alone, beside[:-1] or beside)]
         print("  a night until mirrored: {:.2f} s alone, and {:.2f} s beside those".format(*medians))
+        waits = [line.split() for line in trace.read_text().splitlines()]
+        slow = Counter(int(float(due_s)) for due_s, ms, *_ in waits if float(ms) > 25)
+        print(f"  waits over 25 ms, by the second in which they began: {dict(slow)}")
 
     def night(self) -> None:
         self.beside_nights("during nights", rate=1000, clients=128)
@@ -176,6 +182,8 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=4, help="they take this process's last cores, in turn")
     parser.add_argument("--memory", default="1G", help="of each node")
     parser.add_argument("--mbit", type=float, help="use the rig, with TLS and this cap or 0; it needs root")
+    parser.add_argument("--night", type=Path, help="the nights' files, in a folder beside INPUT")
+    parser.add_argument("--nights", type=int, default=3, help="to time alone")
     parser.add_argument("--clients", type=int, default=32)
     parser.add_argument("--seconds", type=float, default=5, help="of most cases")
     parser.add_argument("--work", help="the folder for the nodes' disks")
@@ -186,7 +194,7 @@ def main() -> None:
         if options.mbit is not None:
             testbed = stack.enter_context(build_testbed(cores, Links(options.mbit, 0, 0, "cubic"), work))
         choices = ProductOptions(options.nodes, options.memory, "before-commit", "bytes")
-        workload = Workload(options.input, options.input, add_up([]), 0)  # only its folders are used
+        workload = Workload(options.input.parent, options.input.parent, add_up([]), 0)
         product = Product("prefixsort", options.binary, choices, testbed, workload, work / "cluster")
         stack.enter_context(start_product(product))
         for pid, core in zip(product.pids, cores):
