@@ -2,14 +2,16 @@
 // ballot. It cannot be in the catalogue, since mending that takes changes to the bundle.
 //
 //   1. Fetch the keepers' highest bundle, and make the next from it. If they have accepted a higher one,
-//   which
-//      some node may run, first take that through the other steps.
+//      which some node may run, first take that through the other steps.
 //   2. Claim a revision above all that they know of. Each grants it to one command, and says what it has now.
 //   3. Have them accept the bundle, which each does only while that claim is its highest. It is now agreed.
 //   4. Have them run it.
 //   5. Install it here, and send it to all nodes.
 //
 // A command that is overtaken at any keeper starts again.
+//
+// After a change of keepers, a majority of the old ones and one of the new may share no node. The next
+// revision then needs both, as in Raft's joint consensus, and the command makes one at once.
 #include "cluster/edit.h"
 
 #include <fmt/ranges.h>
@@ -95,10 +97,48 @@ Answers exchange(const ClusterFile& cluster, const Nodes& nodes, const pb::Confi
   return answers;
 }
 
+// The bundle's cluster file, with the secrets where `own` has them.
+ClusterFile file_of(const pb::ConfigBundle& bundle, const ClusterFile& own) {
+  ClusterFile cluster = ClusterFile::parse(own.path, bundle.cluster_file());
+  cluster.secrets = own.secrets;
+  cluster.agreed = own.agreed;
+  return cluster;
+}
+
+bool majorities_overlap(const std::vector<NodeId>& some, const std::vector<NodeId>& others) {
+  std::set<NodeId> all(some.begin(), some.end());
+  all.insert(others.begin(), others.end());
+  return (some.size() / 2) + (others.size() / 2) + 2 > all.size();
+}
+
 // The keepers' answers, and the file by which they were reached.
 struct Pulled : Answers {
   ClusterFile route;
+  std::set<std::vector<NodeId>> joint{};  // the old and new keepers, while both must agree
+
+  bool is_quorum(const Answers& answers, const std::vector<NodeId>& keepers) const {
+    return answers.has_most_of(keepers) &&
+           std::ranges::all_of(joint, [&](const auto& group) { return answers.has_most_of(group); });
+  }
+  bool is_quorum(const std::vector<NodeId>& keepers) const { return is_quorum(*this, keepers); }
 };
+
+void ask_joint_keepers(Pulled& pulled, std::set<NodeId> asked) {
+  pulled.joint.clear();
+  for (const pb::ConfigBundle* bundle : {pulled.newest(), pulled.unfinished()}) {
+    if (bundle == nullptr || bundle->former_keepers().empty()) continue;
+    const ClusterFile file = file_of(*bundle, pulled.route);
+    pulled.joint.insert({file.keepers, {bundle->former_keepers().begin(), bundle->former_keepers().end()}});
+    for (auto& nodes = pulled.route.nodes; nodes.size() < file.nodes.size();)
+      nodes.push_back(file.nodes[nodes.size()]);
+  }
+  std::vector<NodeId> further;
+  for (const NodeId node : std::views::join(pulled.joint))
+    if (asked.insert(node).second) further.push_back(node);
+  if (further.empty()) return;
+  pulled.of.merge(exchange(pulled.route, further, {}, kPullMs).of);
+  ask_joint_keepers(pulled, std::move(asked));
+}
 
 // Nodes that have been started on an edit which moves them wait at their new addresses.
 Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
@@ -112,15 +152,8 @@ Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
   // This copy may be so old that the keepers are others by now.
   if (pulled.of.empty() && agreed.nodes.size() > agreed.keepers.size())
     pulled = {exchange(agreed, all_nodes(agreed), {}, kPullMs), agreed};
+  ask_joint_keepers(pulled, {agreed.keepers.begin(), agreed.keepers.end()});
   return pulled;
-}
-
-// The bundle's cluster file, with the secrets where `own` has them.
-ClusterFile file_of(const pb::ConfigBundle& bundle, const ClusterFile& own) {
-  ClusterFile cluster = ClusterFile::parse(own.path, bundle.cluster_file());
-  cluster.secrets = own.secrets;
-  cluster.agreed = own.agreed;
-  return cluster;
 }
 
 // The cluster file of the folder's bundle, whatever has been edited since.
@@ -133,7 +166,7 @@ Pulled ask_most_keepers(const ClusterFile& cluster) {
     const ClusterFile latest = file_of(*newest, cluster);
     if (latest.keepers != cluster.keepers && latest.revision > cluster.revision)
       return ask_most_keepers(latest);
-    if (pulled.has_most_of(latest.keepers)) return pulled;
+    if (pulled.is_quorum(latest.keepers)) return pulled;
   }
   fail(Fault::kUnreachable, "too few keepers answer: {}",
        pulled.errors.empty() ? "start them, or see `prefixsort cluster status`" : pulled.errors[0]);
@@ -206,7 +239,8 @@ bool agree(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBun
   offer.mutable_claim()->set_command(random_id());
   const auto all_grant = [&](const auto& is_expected) {
     const Answers answers = exchange(pulled.route, pulled.nodes(), offer, kPushMs);
-    const bool are_enough = answers.has_most_of(cluster.keepers) || answers.of.size() == pulled.of.size();
+    const bool are_enough =
+        pulled.is_quorum(answers, cluster.keepers) || answers.of.size() == pulled.of.size();
     if (!are_enough && !answers.errors.empty())
       fail(Fault::kFailed, "too few keepers can store the change ({}): mend that, and run this again",
            answers.errors[0]);
@@ -244,6 +278,7 @@ std::optional<pb::ConfigBundle> agree_on_secrets(const Pulled& pulled,
                                                  const std::function<void(Secrets&)>& change) {
   const pb::ConfigBundle& base = pulled.unfinished() != nullptr ? *pulled.unfinished() : *pulled.newest();
   pb::ConfigBundle next = with_secrets(pulled.route, base, pulled.highest_revision() + 1, change);
+  if (pulled.unfinished() != nullptr) *next.mutable_former_keepers() = base.former_keepers();
   if (agree(file_of(*pulled.newest(), pulled.route), pulled, base, next)) return next;
   pause_for_rivals();
   return std::nullopt;
@@ -272,7 +307,7 @@ Pulled pull(const Path& path) {
       refuse_unsent_edit(folder);
       if (unedited(folder).keepers != own.last.keepers) continue;
     }
-    if (pulled.unfinished() == nullptr || !pulled.has_most_of(own.last.keepers)) return pulled;
+    if (pulled.unfinished() == nullptr || !pulled.is_quorum(own.last.keepers)) return pulled;
     agree_on_secrets(pulled, [](Secrets&) {});
   }
   fail_of_rivalry();
@@ -321,7 +356,10 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
     const ClusterFile& cluster = proposal.last;
     const bool needs_most =
         consent != Consent::kOfThoseThatAnswer || proposal.text != proposal.base.cluster_file();
-    if (pulled.has_most_of(cluster.keepers) || (needs_most && !pulled.of.empty() && has_leader(cluster))) {
+    const bool is_quorum = pulled.is_quorum(cluster.keepers);
+    if (is_quorum && !majorities_overlap(cluster.keepers, file_of(next, cluster).keepers))
+      next.mutable_former_keepers()->Assign(cluster.keepers.begin(), cluster.keepers.end());
+    if (is_quorum || (needs_most && !pulled.of.empty() && has_leader(cluster))) {
       next.set_confirmed(revision);
     } else if (needs_most) {
       fail(Fault::kUnreachable,
@@ -333,6 +371,19 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
     if (agree(cluster, pulled, proposal.base, next)) return next;
   }
   fail_of_rivalry();
+}
+
+void install_agreed(const Path& path, const pb::ConfigBundle& agreed) {
+  ConfigFolder folder(path);
+  if (!includes(folder.bundle(), agreed.cluster_file()) && !outranks(folder.bundle(), agreed))
+    folder.install(agreed);
+}
+
+void release_former_keepers(const Path& path) try {
+  if (const auto next = agree_on_secrets(ask_most_keepers(ClusterFile::load(path)), [](Secrets&) {}))
+    install_agreed(path, *next);
+} catch (const Error&) {
+  // The change stands, and the next one releases them.
 }
 
 Edited push_bundle(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
@@ -455,9 +506,8 @@ Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consen
     edit_local_cluster(path, change);
   } else {
     const pb::ConfigBundle agreed = change_register(path, change, consent);
-    ConfigFolder folder(path);
-    if (!includes(folder.bundle(), agreed.cluster_file()) && !outranks(folder.bundle(), agreed))
-      folder.install(agreed);
+    install_agreed(path, agreed);
+    if (!agreed.former_keepers().empty()) release_former_keepers(path);
   }
   return push_config(path);
 }
