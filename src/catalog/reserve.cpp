@@ -12,14 +12,14 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kDiskShare = 16;
 
-void Reserve::refill(uint64_t bytes) const {
+void Reserve::refill(uint64_t bytes, uint64_t spare_bytes) const {
   std::error_code error;
   const fs::space_info disk = fs::space(path_.parent_path(), error);
-  if (error || disk.available == 0) return;
+  if (error || disk.available <= spare_bytes) return;
   try {
     const File file = File::open_for_writing(path_);
     const uint64_t held_bytes = file.size();
-    bytes = std::min({bytes, disk.capacity / kDiskShare, held_bytes + disk.available});
+    bytes = std::min({bytes, disk.capacity / kDiskShare, held_bytes + disk.available - spare_bytes});
     if (bytes > held_bytes) ::posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
   } catch (const Error&) {
     // The next refill tries again.

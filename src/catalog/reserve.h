@@ -12,8 +12,9 @@ class Reserve {
  public:
   explicit Reserve(Path path) : path_(std::move(path)) {}
 
-  // Grows it towards `bytes`, as far as the disk has room, and to a sixteenth of the disk at most.
-  void refill(uint64_t bytes) const;
+  // Grows it towards `bytes`, as far as that leaves `spare_bytes` free, and to a sixteenth of the disk at
+  // most.
+  void refill(uint64_t bytes, uint64_t spare_bytes = 0) const;
   // The free space, and the little of a reserve of `bytes` that writes which free nothing may take.
   uint64_t room(uint64_t bytes) const;
   // Runs `write`, and again with more of the space released for as long as the disk refuses it.

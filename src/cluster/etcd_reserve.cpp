@@ -22,6 +22,8 @@ constexpr uint64_t kLastEntryBytes = 4 << 20;
 // Small, since whatever filled the disk takes the rest.
 constexpr uint64_t kFirstStepBytes = 512 << 10;
 constexpr uint64_t kReserveBytes = kLogFileBytes + (4 * kLastEntryBytes);
+// The reserve must not be what fills a disk.
+constexpr uint64_t kSpareBytes = 64 << 20;
 constexpr int64_t kHandsOffMs = 15'000;
 
 Reserve reserve_in(const Path& folder) { return Reserve(folder / "reserve"); }
@@ -62,7 +64,8 @@ void allocate_last_entry(const Path& folder) {
 void EtcdReserve::refill(const Path& folder) const {
   delete_files(log_files(folder, ".broken"));
   allocate_last_entry(folder);
-  if (steady_ms() >= hands_off_until_ms_) reserve_in(folder).refill(kReserveBytes);
+  begin(folder);
+  if (steady_ms() >= hands_off_until_ms_) reserve_in(folder).refill(kReserveBytes, kSpareBytes);
 }
 
 bool EtcdReserve::make_room(const Path& folder, const EtcdRun& ended) {

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import signal
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
@@ -260,13 +261,14 @@ def job_too_large_for_the_disks(bed: Testbed, client: Client) -> None:
 
 
 @scenario
-def rm_works_on_full_disks(bed: Testbed, client: Client) -> None:
+def rm_works_on_full_disks(bed: Testbed, client: Client, idle_s: float = 0) -> None:
     """All nodes and etcd members share one real file system, which another program keeps full."""
     bed.kill(bed.nodes)
     disks = bed.root / "disks"
     tool("mount", "-t", "tmpfs", "-o", "size=500m", "small", disks)
     bed.file.with_name("cluster.json.served").unlink()  # as the manual says, to begin again on empty disks
     client.await_everyone()
+    time.sleep(idle_s)
     for table in ("t", "u"):
         client.submit(table, FIRST, "shared", "--mirror", "before-commit")
     kept = client.ls("u")["json"]["job"]
@@ -296,6 +298,11 @@ def rm_works_on_full_disks(bed: Testbed, client: Client) -> None:
     fill()
     client.rm("u")
     client.cat("u")
+
+
+@scenario
+def rm_works_on_full_disks_once_etcd_has_its_reserve(bed: Testbed, client: Client) -> None:
+    rm_works_on_full_disks(bed, client, idle_s=10)
 
 
 @scenario
