@@ -73,3 +73,19 @@ def test_a_backup_restores_every_table_version_dataset_and_takedown(make_hosts, 
         hosts.destroy(0)
         hosts.run("submit", "again", "--dataset", "d")
         assert hosts.run("cat", "again").stdout == b"a\nb\n"
+
+
+def test_status_says_if_new_hosts_have_too_little_memory_for_a_backup(make_hosts, tmp_path):
+    hosts = make_hosts(len(MACHINES), memory="2G")
+    (tmp_path / "hidden").write_bytes(b"".join(b"%d/%s\n" % (n, b"x" * 1000) for n in range(8000)))
+    hosts.run("submit", "t", "-", stdin=b"a\n")
+    hosts.run("takedown", "add", "t", "--keys", tmp_path / "hidden")
+    assert b"memory_bytes" not in hosts.run("cluster", "status").stderr
+    stop(hosts)
+    follow("Back up", hosts, tmp_path)
+    (tmp_path / "new" / "data").mkdir(parents=True)
+    with Hosts(tmp_path / "new", len(MACHINES), memory="64M") as hosts:
+        follow("Restore", hosts, tmp_path)
+        hosts.start(*MACHINES)
+        hosts.await_healthy()
+        assert b"need a memory_bytes of at least" in hosts.run("cluster", "status").stderr

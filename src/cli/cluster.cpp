@@ -125,6 +125,11 @@ void print_survey(const Json& survey, bool is_explained) {
     if (node["foreign_folder"])
       fmt::print(stderr, "{} of {} belongs to another catalogue: {}.\n", node["dir"].get<std::string>(),
                  node["name"].get<std::string>(), kForeignFolderAdvice);
+  if (survey["least_memory_bytes"] > survey["memory_bytes"])
+    fmt::print(stderr,
+               "The tables and takedowns need a memory_bytes of at least {}, so nodes may use more than they "
+               "were given. Raise it in the cluster file, run `prefixsort cluster sync`, and restart them.\n",
+               survey["least_memory_bytes"].get<uint64_t>());
   if (survey["leader"].is_null() && !is_explained)
     fmt::print(stderr,
                "No node leads. That takes most etcd members and most keepers to be up. If some are gone for "

@@ -130,7 +130,9 @@ Json survey_cluster(const ClusterFile& cluster) {
     if (cluster.nodes[node].drained && status && is_up(*status, node)) former_keepers.insert(node);
   keepers.merge(ask_keepers(client, former_keepers));
   Json survey = {{"leader", status ? Json(client.node_name(status->leader())) : Json()},
-                 {"epoch", status ? Json(status->epoch()) : Json()}};
+                 {"epoch", status ? Json(status->epoch()) : Json()},
+                 {"memory_bytes", cluster.memory_bytes},
+                 {"least_memory_bytes", status ? Json(status->least_memory_bytes()) : Json()}};
   for (int node = 0; node < static_cast<int>(cluster.nodes.size()); ++node) {
     pb::NodeStatus seen;
     seen.set_up(answers[node]);
