@@ -349,14 +349,19 @@ TEST_P(ChainsOfNights, EveryVersionIsRightAndSafeAndThenClearedAway) {
   for_each_seed(500, [&](uint64_t seed) {
     if (seed % kShards == GetParam()) Chain(seed, seen).run();
   });
-  for_each_seed(100, [&](uint64_t seed) {
-    if (seed % kShards == GetParam()) Chain(seed, seen, Extra::kCancellations).run();
-  });
   for (const char* event : {"first nights", "rewritten nights", "appended nights", "merges", "bases given up",
                             "shared segments", "inherited updates", "rollbacks", "rollbacks beside a job",
                             "cancellations", "readers of dropped versions"})
     EXPECT_GT(seen[event], 2U) << "the chains no longer lead to " << event;
   for (const auto& [event, count] : seen) RecordProperty(event, static_cast<int>(count));
+}
+
+TEST_P(ChainsOfNights, SoAreThoseWhoseJobsAreCancelledAsTheyRun) {
+  Tallies seen;
+  for_each_seed(100, [&](uint64_t seed) {
+    if (seed % kShards == GetParam()) Chain(seed, seen, Extra::kCancellations).run();
+  });
+  EXPECT_GT(seen["cancellations"], 2U);
 }
 
 TEST_P(ChainsOfNights, SoAreThoseOfMergesThatLeaveMostRangesAlone) {

@@ -300,7 +300,7 @@ size_t stale_reads(uint64_t seed, Flaw flaw) {
 }
 
 TEST(ReadLeases, NoReadIsStaleOrGoesBack) {
-  for_each_seed(40, [](uint64_t seed) { EXPECT_EQ(stale_reads(seed, Flaw::kNone), 0); });
+  for_each_seed(80, [](uint64_t seed) { EXPECT_EQ(stale_reads(seed, Flaw::kNone), 0); });
 }
 
 TEST(ReadLeases, NoStandInShowsAWriteThatALaterTermLacks) { EXPECT_EQ(stale_reads(379, Flaw::kNone), 0); }

@@ -33,7 +33,6 @@ from .faults import (
 from .other_reads import connect
 from .record import Event
 from .scenarios import Scenario, expect
-from .seeded import await_keepers
 from .testbed import Node, Testbed
 
 PREFIX = "com,host1"
@@ -138,8 +137,6 @@ def changes_under(fault: Fault, at_leader: bool) -> Scenario:
                     time.sleep(0.3)
                 bed.start(bed.nodes)
                 client.await_everyone()
-                # Until then the next fault would be a second one, which three machines cannot outlive.
-                await_keepers(bed, client)
 
     return play
 

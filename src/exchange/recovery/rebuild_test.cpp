@@ -94,5 +94,23 @@ TEST(Rebuild, RefusesRunsThatAreNotTheOriginals) {
   }
 }
 
+TEST(Rebuild, RefusesARecoveryFileThatLacksKeys) {
+  TestExchange exchange({{{"a", 1}, {"c", 1}}, {{"b", 1}}}, 0);
+  const auto pulled = exchange.pull(exchange.source_set);
+  const KeyFile& whole = *pulled.recovery;
+  for (const std::string_view keys : {"", "ab", "abd"}) {
+    const Path path = exchange.folder.new_path();
+    KeyFileWriter writer(File::create(path), {});
+    for (size_t at = 0; at < keys.size(); ++at) writer.add({keys.substr(at, 1), 0, 1});
+    for (const Section section : {Section::kOrder, Section::kMetadata}) {
+      for (uint64_t record = 0; record < whole.records(section); ++record)
+        writer.add_record(section, whole.record(section, record));
+    }
+    writer.finish();
+    TestChannel channel = exchange.channel();
+    EXPECT_THROW(rebuild(exchange, channel, {TestExchange::open(path).get()}), Error) << keys;
+  }
+}
+
 }  // namespace
 }  // namespace prefixsort
