@@ -120,18 +120,18 @@ paths:
         - {name: remove, in: query, schema: {$ref: "#/components/schemas/Remove"}}
         - {name: remove_prefix, in: query, schema: {$ref: "#/components/schemas/RemovePrefix"}}
         - &discard {name: discard_appended, in: query, description: Allows the loss of appended lines, schema: {type: boolean}}
-        - {name: from_scratch, in: query, schema: {$ref: "#/components/schemas/FromScratch"}}
+        - &from_scratch {name: from_scratch, in: query, schema: {$ref: "#/components/schemas/FromScratch"}}
         - {name: part_size, in: query, schema: {$ref: "#/components/schemas/PartSize"}}
         - {name: mirror, in: query, schema: {$ref: "#/components/schemas/Mirror"}}
         - {name: optimize, in: query, schema: {$ref: "#/components/schemas/Optimize"}}
-        - {name: patience, in: query, schema: {$ref: "#/components/schemas/Patience"}}
+        - &patience {name: patience, in: query, schema: {$ref: "#/components/schemas/Patience"}}
         - {name: unique, in: query, schema: {type: boolean, default: false}}
         - {name: skip_cdx_header, in: query, schema: {type: boolean, default: false}}
-        - {name: allow_empty, in: query, schema: {$ref: "#/components/schemas/AllowEmpty"}}
-        - {name: max_shrink, in: query, schema: {$ref: "#/components/schemas/MaxShrink"}}
-        - {name: keep, in: query, schema: {$ref: "#/components/schemas/Keep"}}
-        - {name: priority, in: query, schema: {$ref: "#/components/schemas/Priority"}}
-        - {name: request_id, in: query, schema: {$ref: "#/components/schemas/RequestId"}}
+        - &allow_empty {name: allow_empty, in: query, schema: {$ref: "#/components/schemas/AllowEmpty"}}
+        - &max_shrink {name: max_shrink, in: query, schema: {$ref: "#/components/schemas/MaxShrink"}}
+        - &keep {name: keep, in: query, schema: {$ref: "#/components/schemas/Keep"}}
+        - &priority {name: priority, in: query, schema: {$ref: "#/components/schemas/Priority"}}
+        - &request_id {name: request_id, in: query, schema: {$ref: "#/components/schemas/RequestId"}}
         - {$ref: "#/components/parameters/if_version"}
         - {$ref: "#/components/parameters/If-Match"}
         - {$ref: "#/components/parameters/If-None-Match"}
@@ -316,6 +316,41 @@ paths:
         "200":
           description: The takedown, afterwards
           content: {application/json: {schema: {$ref: "#/components/schemas/Takedown"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/backup:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      summary: Back the table up, and answer when that is done. A repeat resumes it. See backup.md.
+      parameters:
+        - &place {name: place, in: query, required: true, description: "An absolute path, or s3://", schema: {type: string}}
+        - {name: keep, in: query, description: Backups; by default all, schema: {type: integer, minimum: 1}}
+        - {name: from_scratch, in: query, schema: {type: boolean}}
+        - {name: verify, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: The backup
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups:
+    get:
+      summary: The backups at a place, oldest first. It needs a token that may write their table
+      parameters: [*place]
+      responses:
+        "200":
+          description: The backups
+          content: {application/json: {schema: {type: object, required: [table, backups], properties: {table: {type: string}, backups: {type: array, items: {$ref: "#/components/schemas/Backup"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/restore:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      summary: Start a job that restores a backup. The token must be for the table that was backed up too
+      parameters: [*place, {name: version, in: query, schema: {type: integer}}, {name: backup, in: query, schema: {type: integer}},
+        *discard, *from_scratch, *patience, *allow_empty, *max_shrink, *keep, *priority, *request_id,
+        {$ref: "#/components/parameters/if_version"}, {$ref: "#/components/parameters/If-Match"}, {$ref: "#/components/parameters/If-None-Match"}]
+      responses:
+        "202":
+          description: The takedowns are added, and the job is accepted
+          content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/views:
     get:
@@ -514,6 +549,13 @@ components:
         keys: {type: integer, description: How many whole keys it names}
         reason: {type: string}
         hidden_keys: {type: [integer, "null"], description: "Only in the answer to `urls`: the stored keys under its prefixes, if they could be counted"}
+    Backup:
+      type: object
+      required: [backup, version, job, made_unix_ms, keys, bytes, stored_bytes, added_bytes]
+      properties:
+        job: {$ref: "#/components/schemas/JobId"}
+        warning: {type: string, description: Of damage to earlier backups}
+      additionalProperties: {type: integer}
     View:
       type: object
       required: [tables]

@@ -26,6 +26,7 @@ class ProductOptions:
     mirror: str
     optimize: str
     threads: int = 1
+    backups: str = ""  # a root for input and output
 
 
 @dataclass
@@ -112,6 +113,8 @@ def start_product(product: Product) -> Iterator[Product]:
     shared: list[str | Path] = ["--dir", work, "--memory", product.options.memory]
     shared += ["--threads", str(product.options.threads)]
     shared += ["--input-root", product.workload.source, "--input-root", product.workload.folder]
+    if product.options.backups:
+        shared += ["--input-root", product.options.backups, "--output-root", product.options.backups]
     with contextlib.ExitStack() as stack:
         if product.testbed:
             hosts = ",".join(node.address for node in product.testbed.nodes)

@@ -95,7 +95,8 @@ pb::JobView follow_job(ClusterClient& client, uint64_t job, bool until_mirrored)
     if (has_ended(view) && !until_mirrored) return;
     const std::string& phase = has_ended(view) ? "mirroring" : view.phase();
     bar.show(phase.empty() ? job_state_name(view.record().state()) : phase, view.done(), view.total(),
-             phase == "exchanging" ? ProgressBar::Unit::kBytes : ProgressBar::Unit::kSteps);
+             phase == "exchanging" || phase == "restoring" ? ProgressBar::Unit::kBytes
+                                                           : ProgressBar::Unit::kSteps);
   };
   const auto on_outage = [&](const Error& error) {
     bar.clear();

@@ -1,6 +1,8 @@
 #include <unistd.h>
 
+#include "backup/commands.h"
 #include "base/clock.h"
+#include "cli/arguments.h"
 #include "cli/client_files.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -23,6 +25,7 @@ struct SubmitOptions {
   std::vector<std::string> files;
   std::vector<Path> removed_keys;  // files of them
   std::vector<std::string> removed_prefixes;
+  RestoreOptions restore;
   std::string report;
   bool detach = false;
 };
@@ -55,6 +58,12 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
     record.set_id(job);
     if (!options.detach) tell("job {}", job_name(job));
   };
+  if (record.spec().input_kind() == pb::INPUT_BACKUP) {
+    const pb::Submit submit = prepare_restore(client, record.spec(), options.restore);
+    record.set_state(pb::JOB_QUEUED);
+    announce(submit_job(client, submit));
+    return announced != submit.job();
+  }
   const bool removes = !options.removed_keys.empty() || !options.removed_prefixes.empty();
   // A takedown that is typed in has no keys to add.
   const bool only_removes =
@@ -146,55 +155,82 @@ void add_input_options(CLI::App& command, SubmitOptions& options) {
   add("--shared", pb::INPUT_SHARED, "Files that every node can read, or s3://BUCKET/GLOB");
 }
 
-void define_job_command(CLI::App& command, bool merge) {
+void add_setting(CLI::App& command, const char* name, std::string& value, const char* type,
+                 const char* description) {
+  command.add_option(name, value, description)->type_name(type)->capture_default_str();
+}
+
+// With what all jobs have. The options last as long as the command.
+SubmitOptions& define_job_command(CLI::App& command, bool merge) {
   auto options = std::make_shared<SubmitOptions>();
   JobRequest& request = options->request;
   request.merge = merge;
   command.add_option("table", request.table, merge ? "The table to change" : "The table to make or replace")
       ->required()
       ->type_name("TABLE");
-  add_input_options(command, *options);
-  const auto add_setting = [&](const char* name, std::string& value, const char* type,
-                               const char* description) {
-    command.add_option(name, value, description)->type_name(type)->capture_default_str();
-  };
-  add_setting("--part-size", request.part_size, "SIZE",
-              merge ? "The most bytes of keys in a part; by default as before"
-                    : "The most bytes of keys in a part; by default 256M");
-  add_setting("--mirror", request.mirror, "WHEN", "Copy whole parts: after-commit, before-commit or never");
-  add_setting("--optimize", request.optimize, "GOAL", "bytes, or cpu to compress less on a fast network");
-  add_setting("--patience", request.patience, "DURATION", "How long to wait for a node that the job needs");
-  add_setting("--nodes", request.nodes, "LIST",
-              "The nodes that hold --local input, as n0,n3 or ^n2; default: all");
-  add_setting("--keep", request.keep, "N", "How many versions the table keeps from now on; at first, 2");
-  add_setting("--max-shrink", request.max_shrink, "PERCENT", "Fail if the table would lose more of its keys");
-  add_setting("--if-version", request.if_version, "N", "Fail unless this version is current; 0 for no table");
-  add_setting("--request-id", request.request_id, "ID",
-              "A repeat with this id follows the first job; another request is refused");
-  add_setting("--priority", request.priority, "LEVEL", "high, normal or low: which queued job starts first");
-  command.add_option("--remove", options->removed_keys, "Leave out every copy of the keys in this file")
-      ->allow_extra_args(false)
-      ->type_name("FILE");
-  command.add_option("--remove-prefix", options->removed_prefixes, "Leave out the keys that start with this")
-      ->allow_extra_args(false)
-      ->type_name("P");
+  const auto add = std::bind_front(add_setting, std::ref(command));
+  add("--patience", request.patience, "DURATION", "How long to wait for a node that the job needs");
+  add("--keep", request.keep, "N", "How many versions the table keeps from now on; at first, 2");
+  add("--max-shrink", request.max_shrink, "PERCENT", "Fail if the table would lose more of its keys");
+  add("--if-version", request.if_version, "N", "Fail unless this version is current; 0 for no table");
+  add("--request-id", request.request_id, "ID",
+      "A repeat with this id follows the first job; another request is refused");
+  add("--priority", request.priority, "LEVEL", "high, normal or low: which queued job starts first");
   if (!merge) command.add_flag("--from-scratch", request.from_scratch, "Use nothing of the current version");
   if (!merge) command.add_flag("--discard-appended", request.discard_appended, "Replace appended lines too");
   command.add_flag("--allow-empty", request.allow_empty,
                    "Let a result with no keys replace one that has some");
-  command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");
-  command.add_flag("--skip-cdx-header", request.skip_cdx_header,
-                   "Drop the header lines of CDX and CDXJ files");
   CLI::Option* report = command.add_option("--report", options->report, "Write the job's report, as JSON");
   command.add_flag("--detach", options->detach, "Print the job's id, and do not wait for its verdict")
       ->excludes(report->type_name("FILE"));
   command.callback([options, load_cluster = add_cluster_option(command)] { submit(load_cluster, *options); });
+  return *options;
+}
+
+void define_sorting_command(CLI::App& command, bool merge) {
+  SubmitOptions& options = define_job_command(command, merge);
+  JobRequest& request = options.request;
+  add_input_options(command, options);
+  const auto add = std::bind_front(add_setting, std::ref(command));
+  add("--part-size", request.part_size, "SIZE",
+      merge ? "The most bytes of keys in a part; by default as before"
+            : "The most bytes of keys in a part; by default 256M");
+  add("--mirror", request.mirror, "WHEN", "Copy whole parts: after-commit, before-commit or never");
+  add("--optimize", request.optimize, "GOAL", "bytes, or cpu to compress less on a fast network");
+  add("--nodes", request.nodes, "LIST", "The nodes that hold --local input, as n0,n3 or ^n2; default: all");
+  command.add_option("--remove", options.removed_keys, "Leave out every copy of the keys in this file")
+      ->allow_extra_args(false)
+      ->type_name("FILE");
+  command.add_option("--remove-prefix", options.removed_prefixes, "Leave out the keys that start with this")
+      ->allow_extra_args(false)
+      ->type_name("P");
+  command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");
+  command.add_flag("--skip-cdx-header", request.skip_cdx_header,
+                   "Drop the header lines of CDX and CDXJ files");
+}
+
+void define_restore(CLI::App& command) {
+  SubmitOptions& options = define_job_command(command, false);
+  options.request.input_kind = pb::INPUT_BACKUP;
+  const auto take = [&](const std::string& place) { options.request.inputs = {absolute_place(place)}; };
+  command.add_option_function<std::string>("source", take, "The folder or s3://BUCKET/FOLDER of the backups")
+      ->required()
+      ->type_name("SOURCE");
+  command.get_option("--keep")->description("How many versions the table keeps; by default, as backed up");
+  for (CLI::Option* option : {command.get_option("--keep"),
+                              command.add_option("--version", options.restore.version,
+                                                 "The version that was backed up; by default the last"),
+                              command.add_option("--backup", options.restore.number,
+                                                 "The backup's own number, if versions repeat")})
+    option->transform(decimal(1))->type_name("N");
 }
 
 void define_submit(CLI::App& program) {
-  define_job_command(*program.add_subcommand("submit", "Sort keys into a table, sending only what it lacks"),
-                     false);
-  define_job_command(*program.add_subcommand("merge", "Add keys to a table, and take some away"), true);
+  define_sorting_command(
+      *program.add_subcommand("submit", "Sort keys into a table, sending only what it lacks"), false);
+  define_sorting_command(*program.add_subcommand("merge", "Add keys to a table, and take some away"), true);
+  define_restore(
+      *program.add_subcommand("restore", "Make a table from a backup, fetching only what it lacks"));
 }
 
 const Command submit_command(define_submit);

@@ -15,7 +15,7 @@ namespace {
 constexpr std::array kStateNames = {"loading", "queued", "running", "committed", "failed", "cancelled"};
 constexpr std::array kMirrorStateNames = {"none", "running", "done", "off"};
 constexpr std::array kBottleneckNames = {"", "links", "cores", "disks"};
-constexpr std::array kInputKindNames = {"upload", "dataset", "shared", "local"};
+constexpr std::array kInputKindNames = {"upload", "dataset", "shared", "local", "backup"};
 
 template <typename Number>
 double to_seconds(Number ms) {

@@ -134,6 +134,12 @@ std::string absolute_list(const std::string& list) {
   return kPathListMark + (is_s3_url(list) ? list : std::filesystem::absolute(list).string());
 }
 
+std::string absolute_place(const std::string& place) {
+  if (place.empty() || (!is_s3_url(place) && place.find("://") != std::string::npos))
+    fail(Fault::kUsage, "'{}' is neither a folder nor s3://BUCKET/FOLDER", place);
+  return is_s3_url(place) ? place : std::filesystem::absolute(place).string();
+}
+
 std::string absolute_pattern(const std::string& pattern) {
   if (pattern.empty()) fail(Fault::kUsage, "the pattern is empty; name some files, such as 'data/*.gz'");
   if (is_s3_url(pattern) || pattern.starts_with('/')) return pattern;

@@ -38,7 +38,8 @@ void check_patterns(const std::vector<std::string>& patterns, bool local);
 int64_t parse_patience_ms(const std::string& text);
 std::string mirror_mode_name(pb::MirrorMode mode);
 std::string absolute_pattern(const std::string& pattern);
-// The same for a list of paths, whose name is no pattern.
+// The same for a folder, and for a list of paths, whose names are no patterns.
+std::string absolute_place(const std::string& place);
 std::string absolute_list(const std::string& list);
 
 }  // namespace prefixsort

@@ -32,6 +32,24 @@ bool has_ended(const pb::JobView& job) {
   return state == pb::JOB_COMMITTED || state == pb::JOB_FAILED || state == pb::JOB_CANCELLED;
 }
 
+uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, bool yields) {
+  pb::Request request;
+  request.mutable_begin_load()->mutable_patience()->set_ms(spec.patience_ms());
+  request.mutable_begin_load()->mutable_patience()->set_yields(yields);
+  request.mutable_begin_load()->set_job(job);
+  *request.mutable_begin_load()->mutable_spec() = spec;
+  return client.ask<pb::Accepted>(request).job();
+}
+
+void fail_load(ClusterClient& client, uint64_t job, const Error& error) try {
+  constexpr int64_t kFarewellPatienceMs = 2'000;
+  pb::Request request;
+  request.mutable_fail_load()->set_job(job);
+  request.mutable_fail_load()->set_error(error.what());
+  client.ask(request, {.patience_ms = kFarewellPatienceMs});
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): the load ends anyway, once its pin lapses
+}
+
 uint64_t submit_job(ClusterClient& client, const pb::JobSpec& spec) {
   pb::Submit submit;
   submit.set_job(new_job_id());

@@ -44,11 +44,15 @@ pb::OutputRoot find_record(const pb::OutputRootList& list, const std::string& pa
   return found == list.roots().end() ? pb::OutputRoot() : *found;
 }
 
-uint64_t change_mark(NodeWork& work, const pb::RootStep& step, pb::RootStep::Action action) {
+pb::Request request_to(pb::RootStep::Action action, const pb::RootStep& step) {
   pb::Request request;
   *request.mutable_root_step() = step;
   request.mutable_root_step()->set_action(action);
-  return parse<pb::RootView>(work.run_one(request)).mark();
+  return request;
+}
+
+uint64_t change_mark(NodeWork& work, const pb::RootStep& step, pb::RootStep::Action action) {
+  return parse<pb::RootView>(work.run_one(request_to(action, step))).mark();
 }
 
 std::string advice(const std::string& root) {
@@ -124,7 +128,7 @@ pb::OutputRoot admit_by_identity(NodeWork& work, const std::string& target) {
   }
 }
 
-void rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::string& target) {
+pb::Request rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::string& target) {
   pb::RootStep step;
   step.set_target(target);
   *step.mutable_recorded()->add_roots() = root;
@@ -142,6 +146,7 @@ void rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::stri
   if (!survey.has_enough())
     fail(Fault::kFailed, "{} machines must see the output root {}. {}. {}", least, root.path(),
          survey.describe(), advice(root.path()));
+  return request_to(pb::RootStep::REMOVE_MARK, step);
 }
 
 NamedRoot set_output_root(ClusterClient& client, const std::string& path, const std::string& node) {

@@ -13,8 +13,8 @@ namespace prefixsort {
 pb::OutputRoot admit_by_identity(NodeWork& work, const std::string& target);
 // A copy of a root has its identity too. This throws if machines that find the identity differ on a new mark,
 // or too few find it, and admits only nodes that do. It stays among the target's drafts, for the caller to
-// clear.
-void rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::string& target);
+// clear, as by the request that this returns.
+pb::Request rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::string& target);
 
 struct NamedRoot {
   pb::OutputRoot root;

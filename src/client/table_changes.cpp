@@ -12,7 +12,8 @@ class RangeWalk {
   explicit RangeWalk(const OpenTable& table) : table_(table), splitters_(table.splitters()) {}
 
   std::optional<size_t> position() const {
-    const bool is_open = opened_ < table_.ranges() && table_.range(opened_).range() == number_;
+    const bool is_open = opened_ < table_.ranges() &&
+                         (table_.ranges() > splitters_.size() || table_.range(opened_).range() == number_);
     return is_open ? std::optional(opened_) : std::nullopt;
   }
   std::optional<std::string> end() const {
@@ -69,13 +70,13 @@ void TableChanges::write_lines(const WriteLines& write, const std::function<void
   lines.flush();
 }
 
-void TableChanges::read(const Take& take) {
+void TableChanges::read(const Take& take, const KeyBounds& bounds) {
   RangeWalk before(before_);
   RangeWalk after(after_);
-  for (std::string from;;) {
+  for (std::string from = bounds.from;;) {
     std::optional<std::string> to = before.end();
     if (const auto other = after.end(); other && (!to || *other < *to)) to = other;
-    Span span{{from, to}, before.position(), after.position()};
+    Span span{{from, to ? to : bounds.to}, before.position(), after.position()};
     if (!span.before || !span.after || !read_deltas(*span.before, *span.after, span.bounds, take))
       compare(span, take);
     if (!to) return;

@@ -46,6 +46,14 @@ pb::Takedown find(const pb::TakedownList& list, uint64_t value, uint64_t (pb::Ta
   return *found;
 }
 
+pb::Takedown add(ClusterClient& client, const std::string& table, pb::Takedown added) {
+  pb::TakedownRequest request;
+  pb::Takedown& takedown = *request.mutable_add() = std::move(added);
+  takedown.set_request(random_id());
+  if (takedown.hidden().ByteSizeLong() > kPieceBytes) send_pieces(client, table, takedown);
+  return find(ask(client, table, request), takedown.request(), &pb::Takedown::request);
+}
+
 }  // namespace
 
 NewTakedown::NewTakedown(ClusterClient& client, std::string table)
@@ -137,14 +145,11 @@ pb::Takedown NewTakedown::commit(const std::string& reason) {
   if (keys_.empty() && prefixes_.empty()) fail(Fault::kUsage, "a takedown needs a prefix or a key, or a URL");
   if (reason.size() > kMostReasonBytes)
     fail(Fault::kUsage, "the reason is longer than {} bytes; shorten it", kMostReasonBytes);
-  pb::TakedownRequest request;
-  pb::Takedown& takedown = *request.mutable_add();
-  takedown.set_request(random_id());
+  pb::Takedown takedown;
   takedown.set_reason(reason);
   takedown.set_key_count(keys_.size());
   *takedown.mutable_hidden() = HiddenKeys::to_message(keys_, prefixes_);
-  if (takedown.hidden().ByteSizeLong() > kPieceBytes) send_pieces(client_, table_, takedown);
-  return find(ask(client_, table_, request), takedown.request(), &pb::Takedown::request);
+  return add(client_, table_, std::move(takedown));
 }
 
 pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table) {
@@ -155,6 +160,37 @@ pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint
   pb::TakedownRequest request;
   request.set_lift(id);
   return find(ask(client, table, request), id, &pb::Takedown::id);
+}
+
+pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::string& table) try {
+  pb::TakedownList in_force;
+  for (const pb::TakedownList all = list_takedowns(client, table);
+       const pb::Takedown& listed : all.takedowns()) {
+    if (listed.lifted_unix_ms() != 0) continue;
+    pb::Takedown& takedown = *in_force.add_takedowns() = listed;
+    takedown.clear_pieces();
+    pb::Hiding hiding;
+    hiding.mutable_list()->set_table(table);
+    *hiding.mutable_list()->mutable_takedowns() = to_id_set({listed.id()});
+    hiding.mutable_list()->set_takedowns_hash(hash_with(listed, 0));
+    *takedown.mutable_hidden() =
+        fetch_hidden(hiding, [&](const pb::Request& request) { return client.ask<pb::HiddenPage>(request); });
+  }
+  return in_force;
+} catch (const Error& error) {
+  if (error.fault() != Fault::kConflict) throw;
+  return fetch_takedowns_in_force(client, table);  // one has just been lifted
+}
+
+void add_missing_takedowns(ClusterClient& client, const std::string& table, const pb::TakedownList& list) {
+  if (list.takedowns().empty()) return;
+  // Two that are alike must both be lifted.
+  std::multiset<std::string> held;
+  for (const auto own = fetch_takedowns_in_force(client, table);
+       const pb::Takedown& takedown : own.takedowns())
+    held.insert(takedown.hidden().SerializeAsString());
+  for (const pb::Takedown& takedown : list.takedowns())
+    if (!held.extract(takedown.hidden().SerializeAsString())) add(client, table, takedown);
 }
 
 Json takedown_json(const pb::Takedown& takedown) {

@@ -44,6 +44,10 @@ class NewTakedown {
 
 pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table);
 pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint64_t id);
+// With their keys.
+pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::string& table);
+// Adds those of such a list that hide other keys than each one in force does.
+void add_missing_takedowns(ClusterClient& client, const std::string& table, const pb::TakedownList& list);
 
 Json takedown_json(const pb::Takedown& takedown);
 Json takedowns_json(const pb::TakedownList& list);

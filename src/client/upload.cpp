@@ -25,7 +25,6 @@ constexpr uint64_t kChunksPerNode = 4;
 constexpr int kPartnersPerNode = 16;
 constexpr int kCommitRounds = 5;
 constexpr size_t kCopyThreads = 16;
-constexpr int64_t kFarewellPatienceMs = 2'000;
 
 uint64_t most_files(const ClusterFile& cluster) {
   return most_listed_files(cluster.nodes.size(), cluster.memory_bytes);
@@ -90,15 +89,6 @@ pb::TableView view_ranges(ClusterClient& client, const std::string& table) {
     if (error.fault() != Fault::kMissing) throw;
     return {};
   }
-}
-
-uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, bool yields = false) {
-  pb::Request request;
-  request.mutable_begin_load()->mutable_patience()->set_ms(spec.patience_ms());
-  request.mutable_begin_load()->mutable_patience()->set_yields(yields);
-  request.mutable_begin_load()->set_job(job);
-  *request.mutable_begin_load()->mutable_spec() = spec;
-  return client.ask<pb::Accepted>(request).job();
 }
 
 // Offers again while the leader has chunks checked, which takes as long as the dataset is large.
@@ -182,14 +172,7 @@ void Upload::run_or_fail(const std::function<void()>& step) {
   try {
     step();
   } catch (const Error& error) {
-    pb::Request request;
-    request.mutable_fail_load()->set_job(new_job_);
-    request.mutable_fail_load()->set_error(error.what());
-    try {
-      client_.ask(request, {.patience_ms = kFarewellPatienceMs});
-    } catch (const Error&) {
-      // The load ends anyway, once its pin lapses.
-    }
+    fail_load(client_, new_job_, error);
     throw;
   }
 }

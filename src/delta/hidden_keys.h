@@ -23,6 +23,11 @@ struct HiddenKeys {
   KeyList prefixes;
 };
 
+// For a HiddenList's `takedowns_hash`, from 0.
+inline uint64_t hash_with(const pb::Takedown& takedown, uint64_t hash) {
+  return checksum(std::to_string(takedown.request()), hash);
+}
+
 // `ask` makes a call to the leader.
 pb::HiddenKeys fetch_hidden(const pb::Hiding& hiding,
                             const std::function<pb::HiddenPage(const pb::Request&)>& ask);

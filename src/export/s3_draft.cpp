@@ -3,14 +3,12 @@
 // NAME.upload, has the upload's id and then its parts' ETags, one a line.
 #include <fmt/ranges.h>
 
-#include <random>
 #include <sstream>
-#include <thread>
 #include <utility>
 
 #include "base/error.h"
-#include "base/log.h"
 #include "export/draft_folder.h"
+#include "export/s3_output.h"
 #include "export/shared_draft.h"
 #include "sorter/crew.h"
 
@@ -20,72 +18,6 @@ namespace {
 constexpr std::string_view kUploadSuffix = ".upload";
 constexpr const char* kSuccessFile = "_SUCCESS";  // as Hadoop and Spark write it
 constexpr size_t kRequestsAtOnce = 16;
-
-void abandon(const S3Upload& upload) {
-  try {
-    upload.abort();
-  } catch (const std::exception& error) {
-    log("upload_left_open", "{}", error.what());
-  }
-}
-
-class NoteOutput final : public Output {
- public:
-  NoteOutput(S3Url url, const Path& scratch) : url_(std::move(url)), spool_(scratch) {}
-  void write(std::string_view bytes) override { spool_.append(bytes); }
-  void finish() override { put_object(url_, spool_); }
-
- private:
-  S3Url url_;
-  Spool spool_;
-};
-
-class UploadOutput final : public Output {
- public:
-  UploadOutput(const S3Url& url, S3Url note, const SharedDraft::Uploads& uploads)
-      : scratch_(uploads.scratch),
-        part_bytes_(S3Upload::part_bytes(2 * uploads.text_bytes)),
-        upload_(S3Upload::start(url)),
-        note_(std::move(note)) {}
-
-  ~UploadOutput() override {
-    if (!noted_) abandon(upload_);
-  }
-
-  void write(std::string_view bytes) override {
-    while (!bytes.empty()) {
-      const std::string_view some = bytes.substr(0, part_bytes_ - spool_.bytes());
-      spool_.append(some);
-      bytes.remove_prefix(some.size());
-      if (spool_.bytes() == part_bytes_) add_part();
-    }
-  }
-
-  void finish() override {
-    if (spool_.bytes() > 0 || upload_.etags.empty()) add_part();
-    noted_ = true;
-    put_object(note_, fmt::format("{}\n{}\n", upload_.id, fmt::join(upload_.etags, "\n")));
-  }
-
- private:
-  void add_part() { upload_.add_part(std::exchange(spool_, Spool(scratch_))); }
-
-  Path scratch_;
-  Spool spool_{scratch_};  // since a request may have to be sent again
-  uint64_t part_bytes_;    // with room for keys that packing makes longer
-  S3Upload upload_;
-  S3Url note_;
-  bool noted_ = false;
-};
-
-std::vector<S3Url> list_all(const S3Url& prefix) {
-  std::vector<S3Url> urls;
-  list_objects(prefix, {}, [&](const S3Page& page) {
-    for (const S3Object& object : page.objects) urls.push_back(object.url);
-    return true;
-  });
-  return urls;
-}
 
 class S3Draft final : public SharedDraft {
  public:
@@ -99,11 +31,15 @@ class S3Draft final : public SharedDraft {
   }
 
   std::unique_ptr<Output> create(const std::string& name) const override {
-    return std::make_unique<UploadOutput>(target_ + name, note(name) + kUploadSuffix, uploads_);
+    return create_upload_output(
+        target_ + name, uploads_.scratch, 2 * uploads_.text_bytes,  // packing may grow keys
+        [url = note(name) + kUploadSuffix](const S3Upload& upload) {
+          put_object(url, fmt::format("{}\n{}\n", upload.id, fmt::join(upload.etags, "\n")));
+        });
   }
 
   std::unique_ptr<Output> create_note(const std::string& name) const override {
-    return std::make_unique<NoteOutput>(note(name), uploads_.scratch);
+    return create_object_output(note(name), uploads_.scratch);
   }
 
   InputFile open_note(const std::string& name) const override {
@@ -131,20 +67,17 @@ class S3Draft final : public SharedDraft {
   // an upload too, which `clear` aborts, so a node that was paused here cannot write it once another has.
   void publish(const std::vector<std::string>& names) const override {
     check_vacant_or_ours();
-    if (honours_conditions()) {
-      put_object_if_absent(target_ + kIdFile, id_);
-    } else {
-      write_id_by_claim();
-    }
+    put_object_once(target_ + kIdFile, id_, drafts_);
     S3Upload marker = S3Upload::start(target_ + kSuccessFile);
     try {
       marker.add_part(Spool(uploads_.scratch));
       if (!is_ours()) refuse_occupied(target_.text());
       // The last name may be an index of the others.
-      Crew().share(names.size() - 1, kRequestsAtOnce, [&](size_t at) { complete(noted_upload(names[at])); });
-      complete(noted_upload(names.back()));
+      Crew().share(names.size() - 1, kRequestsAtOnce,
+                   [&](size_t at) { complete_upload(noted_upload(names[at])); });
+      complete_upload(noted_upload(names.back()));
       if (!is_ours()) refuse_occupied(target_.text());
-      complete(marker);
+      complete_upload(marker);
     } catch (const Error&) {
       abandon(marker);
       throw;
@@ -168,36 +101,6 @@ class S3Draft final : public SharedDraft {
   S3Url note(const std::string& name) const { return drafts_ + id_ + "/" + name; }
   bool is_ours() const { return get_object(target_ + kIdFile) == id_; }
 
-  // Only a refusal proves it.
-  bool honours_conditions() const {
-    put_object(note("probe"), "");
-    return put_object_if_absent(note("probe"), "");
-  }
-
-  // For a server with no conditional PUT. Each export puts a claim and then lists all claims, so of two at
-  // least one sees the other's. Whoever sees another steps back for a random while.
-  void write_id_by_claim() const {
-    constexpr int kTries = 12;
-    constexpr unsigned kMostPauseMs = 1000;
-    const S3Url claims = drafts_ + "claims/";
-    const S3Url ours = claims + id_ + "-";
-    std::random_device dice;
-    for (int tries = 1;; ++tries) {
-      const S3Url claim = ours + std::to_string(dice());
-      put_object(claim, "");
-      std::vector<S3Url> rivals = list_all(claims);
-      std::erase_if(rivals, [&](const S3Url& url) { return url.key.starts_with(ours.key); });
-      const bool decided = find_object(target_ + kIdFile).has_value();
-      if (!decided && rivals.empty()) put_object(target_ + kIdFile, id_);
-      delete_object(claim);
-      if (decided || rivals.empty()) return;
-      if (tries == kTries)
-        fail(Fault::kBadInput, "another export has claimed {}; finish that one, or delete {}", target_.text(),
-             rivals.front().text());
-      std::this_thread::sleep_for(std::chrono::milliseconds(dice() % kMostPauseMs));
-    }
-  }
-
   void check_vacant_or_ours() const {
     bool vacant = true;
     list_objects(target_, {}, [&](const S3Page& page) {
@@ -214,13 +117,6 @@ class S3Draft final : public SharedDraft {
     std::getline(lines, upload.id);
     for (std::string etag; std::getline(lines, etag);) upload.etags.push_back(etag);
     return upload;
-  }
-
-  // Without its upload, a file is written again when the export resumes.
-  static void complete(const S3Upload& upload) {
-    if (upload.complete() || find_object(upload.url)) return;
-    upload.abort();
-    fail(Fault::kFailed, "the server has dropped the unfinished upload of {}", upload.url.text());
   }
 
   S3Url target_;

@@ -1,3 +1,4 @@
+#include "backup/commands.h"
 #include "base/clock.h"
 #include "base/duration.h"
 #include "client/job_json.h"
@@ -156,9 +157,7 @@ void submit(const ApiCall& call) {
   answer_accepted(call, start_job(call, job, job.request.to_spec()));
 }
 
-void submit_body(const ApiCall& call, bool merge) {
-  HttpJob job{{.table = call.names[0], .merge = merge}};
-  JobRequest& request = job.request;
+pb::JobSpec spec_of_query(const ApiCall& call, JobRequest request) {
   for (const auto& [name, value] : text_options(request)) {
     if (const auto text = call.target.text(std::string(name))) set_option(name, *text, *value);
   }
@@ -169,8 +168,13 @@ void submit_body(const ApiCall& call, bool merge) {
     // A retry's conditions were meant for the table as the first try found it.
     if (spec.request_id().empty()) check_in_advance(call, spec.conditions());
   }
+  return spec;
+}
 
+void submit_body(const ApiCall& call, bool merge) {
+  const pb::JobSpec spec = spec_of_query(call, {.table = call.names[0], .merge = merge});
   const Gateway::Slot turn = call.gateway.take_turn();
+  HttpJob job;
   job.removed_keys = call.target.texts("remove");
   job.removed_prefixes = call.target.texts("remove_prefix");
   uint64_t started = 0;
@@ -182,6 +186,50 @@ void submit_body(const ApiCall& call, bool merge) {
 
 void replace(const ApiCall& call) { submit_body(call, false); }
 void merge(const ApiCall& call) { submit_body(call, true); }
+
+std::string place_of(const ApiCall& call) {
+  const std::string place = call.target.text("place").value_or("");
+  if ((!is_s3_url(place) && !place.starts_with('/')) || place.find('\0') != std::string::npos)
+    fail(Fault::kUsage, "'place' must be an absolute path, or start with s3://");
+  return place;
+}
+
+void restore(const ApiCall& call) {
+  call.refuse_fields();
+  const pb::JobSpec spec = spec_of_query(
+      call, {.table = call.names[0], .input_kind = pb::INPUT_BACKUP, .inputs = {place_of(call)}});
+  const RestoreOptions options{call.target.number("version").value_or(0),
+                               call.target.number("backup").value_or(0),
+                               std::bind_front(&ApiCall::permit, &call)};
+  const Gateway::Slot turn = call.gateway.take_turn();
+  answer_accepted(call, submit_job(call.client, prepare_restore(call.client, spec, options)));
+}
+
+void backup(const ApiCall& call) {
+  call.refuse_fields();
+  if (call.target.number("keep") == 0) fail(Fault::kUsage, "'keep' must be at least 1");
+  const auto watch_client = [&](uint64_t, uint64_t) {
+    if (call.connection.has_client_left()) throw ClientGone("the client has left");
+  };
+  const BackupOptions options{call.names[0],
+                              place_of(call),
+                              call.target.number("keep").value_or(0),
+                              call.target.flag("from_scratch"),
+                              call.target.flag("verify"),
+                              watch_client};
+  const Gateway::Slot turn = call.gateway.take_turn();
+  const auto [made, warning] = back_up(call.client, options);
+  Json answer = backup_json(made);
+  answer["warning"] = warning;
+  call.answer(answer);
+}
+
+void backups(const ApiCall& call) {
+  const Gateway::Slot stay = call.gateway.take_polling_place();
+  const pb::BackupIndex index = list_backups(call.client, place_of(call));
+  if (!index.backups().empty()) call.permit(index.table());
+  call.answer(backups_json(index));
+}
 
 void list(const ApiCall& call) {
   serve_listing(call, [&] { return jobs_json(call.client, list_jobs(call.client)); });
@@ -219,6 +267,13 @@ std::vector<Route> job_routes() {
   return {{.method = "POST", .path = "/v1/jobs", .serve = submit, .permits_itself = true},
           {"PUT", "/v1/tables/*", replace, option_names()},
           {"POST", "/v1/tables/*/merge", merge, option_names()},
+          {"POST",
+           "/v1/tables/*/restore",
+           restore,
+           {"place", "version", "backup", "patience", "priority", "max_shrink", "if_version", "keep",
+            "request_id", "allow_empty", "discard_appended", "from_scratch"}},
+          {"POST", "/v1/tables/*/backup", backup, {"place", "keep", "from_scratch", "verify"}},
+          {"GET", "/v1/backups", backups, {"place"}, Right::kWrite, true},
           {"GET", "/v1/jobs", list},
           {.method = "GET",
            .path = "/v1/jobs/*",

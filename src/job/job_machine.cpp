@@ -18,7 +18,9 @@ void JobMachine::resume(const OwnedAttempt& found) {
 
 void JobMachine::advance() {
   const int64_t now_ms = job_.now_ms();
-  if (job_.plan && !scheduler_) scheduler_.emplace(job_, *job_.plan);
+  if (job_.plan && !restorer_ && job_.record.spec().input_kind() == pb::INPUT_BACKUP)
+    restorer_.emplace(job_, *job_.plan);
+  if (job_.plan && !restorer_ && !scheduler_) scheduler_.emplace(job_, *job_.plan);
   job_.picker.update();
   job_.picker.distrust_absent_nodes();
   const bool look =
@@ -30,6 +32,7 @@ void JobMachine::advance() {
     weigh_hangs();
     watch_patience();
   }
+  if (restorer_) return restorer_->advance();
   replace_full_origin();
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
   if (scheduler_ && source_set()) scheduler_->set_sources(*source_set());
@@ -154,7 +157,7 @@ void JobMachine::replace_origin(NodeId origin) {
 void JobMachine::weigh_hangs() {
   // They are of no use either if the job stands still with them, and its ranges hold memory that others need.
   needed_hung_.clear();
-  if (job_.now_ms() - progressed_ms_ > 3 * kCopyStallMs) return;
+  if (restorer_ || job_.now_ms() - progressed_ms_ > 3 * kCopyStallMs) return;
   for (NodeId node = 0; node < job_.nodes(); ++node) {
     if (const NodeView& view = job_.world.nodes[node]; !view.up || !view.disk_hangs) continue;
     const std::optional<size_t> splits = sourcing_.splits_to_replace(node);
@@ -216,6 +219,7 @@ void JobMachine::watch_patience() {
 }
 
 bool JobMachine::can_commit() const {
+  if (restorer_) return restorer_->all_safe() && job_.failure.empty();
   return scheduler_ && scheduler_->all_safe() && job_.failure.empty() && scheduler_->unsynced_sources() == 0;
 }
 
@@ -269,7 +273,9 @@ void JobMachine::describe_progress(pb::JobView& view) const {
   view.set_waiting_for(wait.text);
   if (wait.text.empty() || !wait.nodes.empty()) view.set_bottleneck(bottleneck(wait.nodes));
   if (current) view.set_input_bytes(current->input.totals().bytes());
-  if (scheduler_ && current) {
+  if (restorer_) {
+    restorer_->describe_progress(view);
+  } else if (scheduler_ && current) {
     view.set_phase(scheduler_->all_safe() ? "committing" : "exchanging");
     view.set_total(view.input_bytes());
     view.set_done(static_cast<uint64_t>(scheduler_->share_done() * static_cast<double>(view.total())));

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "job/budget/auditor.h"
+#include "job/scheduling/restorer.h"
 #include "job/scheduling/scheduler.h"
 #include "job/scheduling/sourcing.h"
 
@@ -29,6 +30,7 @@ class JobMachine {
   const std::optional<SourceSet>& source_set() const { return sourcing_.source_set(); }
   const Ids& sources() const { return sourcing_.members(); }  // of the latest source set, with the empty ones
   const std::optional<Scheduler>& scheduler() const { return scheduler_; }
+  const std::optional<Restorer>& restorer() const { return restorer_; }  // in place of those
   const JobSetting& setting() const { return job_; }
   const JobBudget& budget() const { return job_.budget; }
   // The nodes that have restarted, or been silent for all of the patience. At the verdict, the absent too.
@@ -62,6 +64,7 @@ class JobMachine {
   Sourcing sourcing_{job_};
   Auditor auditor_{job_, std::bind_front(&JobMachine::resume, this)};
   std::optional<Scheduler> scheduler_;
+  std::optional<Restorer> restorer_;
   struct Absence {
     int64_t since_ms = 0;
     bool given_up = false;  // no attempt waits for it

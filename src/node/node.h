@@ -87,6 +87,7 @@ class Node {
   // loans into the same order, and asserts it.
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
   Workers ranges_{context_.limits.ranges_at_once, kJobNiceness + 10};
+  Workers restoring_{export_slots(*context_.cluster.get()) + 1, kJobNiceness + 10};  // its mount may hang
   Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
   Workers sampling_{kJobsAtOnce + 1, kJobNiceness};  // waits for its children's samples
   Workers listing_{kJobsAtOnce + 1, kJobNiceness};

@@ -3,6 +3,7 @@
 from . import (
     appended,
     audited,
+    backed_up,
     counted,
     crawled,
     crowded,
@@ -51,6 +52,6 @@ CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
 SCENARIOS |= granted.CASES | viewed.CASES
 SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES | overlapped.CASES
 CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
-SCENARIOS |= tiered.CASES | crawled.CASES | differed.CASES
-CLUSTERS |= tiered.CLUSTERS | crawled.CLUSTERS
+SCENARIOS |= tiered.CASES | backed_up.CASES | crawled.CASES | differed.CASES
+CLUSTERS |= tiered.CLUSTERS | backed_up.CLUSTERS | crawled.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

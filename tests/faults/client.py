@@ -63,7 +63,7 @@ class Client:
             output, errors = process.communicate()
             fields["killed" if kill_after_s else "hung"] = True
         fields |= {"code": process.returncode, "errors": errors.decode(errors="replace")}
-        if kind == "cat":
+        if "cat" in (kind, arguments[0]):
             fields |= describe_keys(output)
         elif process.returncode == 0 and output.startswith(b"{"):
             fields["json"] = json.loads(output)

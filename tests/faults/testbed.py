@@ -53,6 +53,7 @@ class Testbed:
         self.file = self.root / "cluster" / "cluster.json"
         self.record = Record(setup.out / "record.jsonl")
         self.nodes: list[Node] = []
+        self.linked: set[int] = set()  # machines that the network has
         self.local_folders: set[Path] = set()  # of `--local` input, where a file's name tells its node
         self.inputs_lock = threading.Lock()
         self.logs.mkdir()
@@ -61,15 +62,28 @@ class Testbed:
         for folder in (self.inputs, self.inputs_on_disk, self.exports):
             folder.mkdir()
         self.network = Network(self.root / "namespaces")
-        machines = [node % setup.machines for node in range(setup.nodes)]
+        self._init_cluster([node % setup.machines for node in range(setup.nodes)])
+
+    def _init_cluster(self, machines: list[int]) -> None:
+        setup = self.setup
         hosts = ",".join(address(m) + (f" rack=r{m % setup.racks}" if setup.racks else "") for m in machines)
         options = ["--hosts", hosts, "--data-dir", self.root / "disks", "--input-root", self.inputs]
         options += ["--input-root", self.inputs_on_disk, "--input-root", f"s3://{BUCKET}/in"]
-        options += ["--output-root", self.exports, "--output-root", f"s3://{BUCKET}/out"]
+        for root in ("--input-root", "--output-root"):
+            options += [root, self.exports, root, f"s3://{BUCKET}/out"]
         options += ["--dir", self.file.parent, "--memory", setup.memory, "--threads", "1"]
         command = [str(word) for word in (setup.binary, "cluster", "init", *options)]
         subprocess.run(command, check=True, capture_output=True)
         self.follow_cluster_file()
+
+    def replace_cluster(self, machines: int) -> None:
+        """Destroys all disks and secrets, and starts a new cluster on the first machines."""
+        self.kill(self.nodes)
+        for folder in (self.root / "disks", self.root / "shim", self.file.parent):
+            shutil.rmtree(folder)
+        self.nodes = []
+        self._init_cluster(list(range(machines)))
+        self.start(self.nodes)
 
     @property
     def machines(self) -> list[int]:
@@ -87,7 +101,8 @@ class Testbed:
         for entry in cluster["nodes"][len(self.nodes) :]:
             machine = int(entry["machine"][1:])
             first = machine not in self.machines
-            if first:
+            if machine not in self.linked:
+                self.linked.add(machine)
                 self.network.add(machine)
             disk = Disk((self.file.parent / entry["dir"]).resolve(), self.root / "shim" / entry["name"])
             port = int(entry["address"].rpartition(":")[2])

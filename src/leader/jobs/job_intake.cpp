@@ -67,11 +67,14 @@ void JobQueue::check_expected_version(const pb::JobRecord& record, const pb::Job
 }
 
 // Spares the client the sort. A night has about as many ranges as its base, and a first one about one a node.
-void JobQueue::check_memory(const pb::JobSpec& spec, const pb::Dataset& upload) {
+void JobQueue::check_memory(const pb::Submit& request) {
+  const pb::JobSpec& spec = request.spec();
   const uint64_t base =
       spec.from_scratch() ? 0 : current_version(context_.records.table_or_empty(spec.table())).job();
-  const uint64_t ranges = base == 0 ? context_.host.cluster->nodes.size() : tables_.repairer(base).items();
-  context_.memory.admits(spec, context_.memory.job_bytes(ranges) + MemoryBudget::dataset_bytes(upload));
+  uint64_t ranges = base == 0 ? context_.host.cluster->nodes.size() : tables_.repairer(base).items();
+  if (request.has_plan()) ranges = request.plan().weights_size();
+  context_.memory.admits(spec,
+                         context_.memory.job_bytes(ranges) + MemoryBudget::dataset_bytes(request.upload()));
 }
 
 // A node that is down or drained may have files too, so only the user can leave it out or retire it.
@@ -189,7 +192,7 @@ void JobQueue::choose_input(pb::JobRecord& record, bool has_upload) const {
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
     *record.mutable_local_nodes() = to_id_set(local_nodes(spec));
     record.set_unstarted(true);
-  } else if (spec.input_kind() != pb::INPUT_SHARED) {
+  } else if (spec.input_kind() != pb::INPUT_SHARED && spec.input_kind() != pb::INPUT_BACKUP) {
     fail(Fault::kUsage, "there is no such kind of input");
   }
 }
@@ -209,7 +212,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   if (spec.layout().part_bytes() == 0 && !spec.merge()) fail(Fault::kUsage, "--part-size must be above 0");
   if (std::ranges::count(lost_, job) > 0) fail(Fault::kFailed, "the leader changed");
   const bool upload = context_.records.jobs().contains(job);  // of input, or of removals
-  if (!upload && (request.has_upload() || !spec.removals_digest().empty()))
+  if (!upload && (request.has_upload() || request.has_plan() || !spec.removals_digest().empty()))
     fail(Fault::kFailed,
          "the cluster no longer has what was uploaded for this job, as after a restore: run it again");
 
@@ -221,7 +224,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     choose_input(record, upload);
     check_expected_version(record, spec);
     context_.appends.check(spec.append());
-    check_memory(spec, request.upload());
+    check_memory(request);
   } catch (const Error& error) {
     // The upload was whole, so the verdict is kept with the spec, and holds for its request id.
     if (upload) end_unstarted(record, pb::JOB_FAILED, error.what());
@@ -240,6 +243,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     change.put("chunks", job, request.upload());
     if (request.base_job() != 0) tables_.repairer(request.base_job());  // throws if it is gone
     record.set_base_job(request.base_job());
+    if (request.has_plan()) change.put("plan", job, request.plan());
     if (request.has_files()) {
       pb::JobInput input;
       input.set_secret(request.files().secret());
@@ -249,7 +253,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     }
     // The bound has room for a short list, which then needs no write of its own.
     constexpr size_t kShortBytes = 512;
-    if (request.upload().ByteSizeLong() + request.files().ByteSizeLong() > kShortBytes)
+    if (request.has_plan() || request.upload().ByteSizeLong() + request.files().ByteSizeLong() > kShortBytes)
       store_progress(context_.records, record, std::exchange(change, {}), {job, Counter::kLoad});
   }
   store_progress(context_.records, record, change.put_job(record), {job, Counter::kSort});

@@ -72,7 +72,7 @@ class JobQueue {
   uint64_t find_request(const pb::JobSpec& spec) const;
   uint64_t job_ahead_of(const pb::JobRecord& record) const;
   void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
-  void check_memory(const pb::JobSpec& spec, const pb::Dataset& upload);
+  void check_memory(const pb::Submit& request);
   Ids local_nodes(const pb::JobSpec& spec) const;
   void choose_input(pb::JobRecord& record, bool has_upload) const;
   void choose_nodes(pb::JobRecord& record) const;

@@ -63,6 +63,7 @@ void JobRun::go_on() {
   if (phase_ == Phase::kConfirmed && !file_list_.collecting()) {
     phase_ = Phase::kRunning;
     if (scheduler && machine_.can_commit()) commit(*scheduler);
+    if (const auto& restorer = machine_.restorer(); restorer && machine_.can_commit()) commit(*restorer);
   } else if (phase_ == Phase::kRunning && machine_.can_commit()) {
     confirm();
   }
@@ -171,7 +172,7 @@ void JobRun::note_base(const pb::JobRecord& base) {
   *report_.mutable_input() = with_dropped_lines(report_.input(), files->input());
 }
 
-void JobRun::commit(const Scheduler& scheduler) {
+void JobRun::commit(const auto& scheduler) {
   invariant(job_.plan.has_value(), "attempts follow the plan");
   const Ids by_range = scheduler.winners();
   Ids winners = by_range;
@@ -206,8 +207,10 @@ void JobRun::commit(const Scheduler& scheduler) {
   change.put("manifest", record_.id(), make_layer(std::move(result.manifest), *job_.plan, under_gaps, pay));
   if (job_.base && uses_base()) {
     note_base(job_.base->version.record);
-    report_.set_files_unused(file_list_.why_unused());
-    report_.set_hashes_unused(why_not_sifted(job_, machine_.sources()));
+    if (!machine_.restorer()) {
+      report_.set_files_unused(file_list_.why_unused());
+      report_.set_hashes_unused(why_not_sifted(job_, machine_.sources()));
+    }
   } else {
     if (record_.base_job() == 0) report_.set_base_unused(why_no_base());
     record_.clear_base_job();

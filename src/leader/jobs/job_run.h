@@ -52,7 +52,7 @@ class JobRun {
   std::string why_no_base() const;
   void note_base(const pb::JobRecord& base);
   void confirm();
-  void commit(const Scheduler& scheduler);
+  void commit(const auto& scheduler);  // or a restorer
   void end(pb::JobState state, const std::string& error, Records::Change change);
 
   LeaderContext& context_;

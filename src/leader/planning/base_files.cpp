@@ -29,7 +29,7 @@ bool has_lifted_takedown(const Records& records, const std::string& table, const
 }
 
 Ids takedowns_to_apply(const Records& records, const pb::JobSpec& spec, uint64_t reused_job) {
-  if (spec.merge()) return {};
+  if (spec.merge() || spec.input_kind() == pb::INPUT_BACKUP) return {};
   const pb::InputFiles reused = records.get<pb::InputFiles>("files", reused_job).value_or(pb::InputFiles());
   Ids ids;
   std::ranges::set_union(takedowns_in_force(records, spec.table()), to_ids(reused.takedowns()),

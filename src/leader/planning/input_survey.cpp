@@ -27,7 +27,7 @@ InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
       job.failure =
           "an earlier release began it on a version that may lack the keys of a lifted takedown; submit "
           "again";
-  } else if (kind != pb::INPUT_UPLOAD) {
+  } else if (kind != pb::INPUT_UPLOAD && kind != pb::INPUT_BACKUP) {
     start_lineage();
     input_.mutable_own_files()->set_rules(kReadingRules);
     if (auto base = reusable_files(job.context.records, record_.base_job(), record_.spec())) {

@@ -26,7 +26,7 @@ std::pair<size_t, size_t> span_within(const KeyList& list, const Bounds& bounds)
 uint64_t hash_of_takedowns(const Records& records, const std::string& table, const Ids& takedowns) {
   uint64_t hash = 0;
   for (const auto* takedown : find_takedowns(records, table, takedowns))
-    hash = checksum(std::to_string(takedown->record.request()), hash);
+    hash = hash_with(takedown->record, hash);
   return hash;
 }
 

@@ -22,9 +22,14 @@ std::vector<std::string> name_and_tables(const Records& records, const std::stri
   return names;
 }
 
-// Takedowns outlast their table, but a name that has never had one is more likely a slip.
+// Takedowns outlast their table, but a name that has never had one, nor is about to, is more likely a slip.
 void check_is_known(const Records& records, const std::string& name) {
-  if (records.takedowns(name).empty() && !find_view(records, name)) records.table(name);
+  const auto loads_it = [&](const auto& job) {
+    return job.second.state() == pb::JOB_LOADING && job.second.loading_for() == name;
+  };
+  if (records.takedowns(name).empty() && !find_view(records, name) &&
+      std::ranges::none_of(records.jobs(), loads_it))
+    records.table(name);
 }
 
 // The most that a reader holds, of the table or of a view that has it.
@@ -88,7 +93,7 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
              takedown.pieces() == 0 ? 0 : std::min<uint64_t>(bytes, hidden.ByteSizeLong()));
   takedown.set_id(records.takedowns(table).size() + 1);
   takedown.set_table(table);
-  takedown.set_added_unix_ms(context.host.unix_ms());
+  if (takedown.added_unix_ms() == 0) takedown.set_added_unix_ms(context.host.unix_ms());  // or it is restored
   takedown.clear_lifted_unix_ms();
   write(records, takedown);
 }

@@ -62,6 +62,7 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       answer_on(copies_, call, [=, this] { context_.store.check(request->check_file()); });
       return true;
     case pb::Request::kExportStep:
+    case pb::Request::kBackupStep:
     case pb::Request::kRootStep:
       exporter_.serve(request, call);
       return true;

@@ -2,6 +2,7 @@
 
 #include "node/copies/repairing.h"
 #include "node/node.h"
+#include "node/owner/restoring.h"
 #include "node/uploads/file_service.h"
 
 namespace prefixsort {
@@ -32,6 +33,11 @@ bool Node::route_file_command(const Call& call, const std::shared_ptr<const pb::
             return rebuild_segment(context_, charge, request->rebuild(), *task);
           },
           true);
+      return true;
+    case pb::Request::kRestoreRange:
+      answer_on(restoring_, call, [=, this, task = context_.tasks.add(charge.job)] {
+        return restore_range(context_, charge.job, parse<pb::RestoreRange>(request->restore_range()), *task);
+      });
       return true;
     case pb::Request::kCheckFiles:
       answer_on(copies_, call, [=, this] { check_files(context_, request->check_files()); });

@@ -1,8 +1,9 @@
 #include "node/serving/exporter.h"
 
+#include "backup/index.h"
+#include "backup/write_span.h"
 #include "base/disk_call.h"
 #include "base/log.h"
-#include "client/shared_export.h"
 #include "export/shared_draft.h"
 #include "node/serving/root_steps.h"
 #include "protocol/ids.h"
@@ -103,17 +104,20 @@ void Exporter::serve(const std::shared_ptr<const pb::Request>& request,
   const auto check = [call] {
     if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
   };
+  const auto backup = std::make_shared<pb::BackupStep>(parse<pb::BackupStep>(request->backup_step()));
   const auto work = [=, this] {
     check();
     const Roots roots(node_.cluster.get()->output_roots, "output");
     try {
+      if (request->has_backup_step()) return run(roots, *backup, check).SerializeAsString();
       return request->has_root_step() ? run_root_step(roots, request->root_step()).SerializeAsString()
                                       : run(roots, request->export_step(), check).SerializeAsString();
     } catch (const std::filesystem::filesystem_error& error) {
       fail(Fault::kDisk, "{}", error.what());  // this machine's own trouble, such as a barred mount point
     }
   };
-  workers_.post(path_of(*request), takes_slot(request->export_step()),
+  workers_.post(request->has_backup_step() ? backup->place() + "/" : path_of(*request),
+                takes_slot(request->export_step()) || backup->has_span(),
                 [=, this] { answer_or_refuse(*call, work, node_.name + ": "); });
 }
 
@@ -130,6 +134,28 @@ pb::IdSet Exporter::run(const Roots& roots, const pb::ExportStep& step, const st
   if (step.has_part()) write(*client(), *draft, step, check);
   if (step.has_publish()) publish(*draft, step);
   return {};
+}
+
+pb::BackupReply Exporter::run(const Roots& roots, const pb::BackupStep& step,
+                              const std::function<void()>& check) {
+  const bool writes = step.has_root() || step.has_span() || step.has_publish();
+  if (writes) check_identity(roots, Path(step.place()) / BackupPlace::kFiles, step.root());
+  const Roots inputs(node_.cluster.get()->input_roots);
+  const bool is_input = !writes && (step.restores() || inputs.root_of(step.place() + "/"));
+  const BackupPlace place(step.place(),
+                          {is_input ? inputs : roots, node_.store.scratch(), Storage::kOutput, check});
+  if (step.has_read()) return read_backup(place, step.read());
+  if (step.has_survey()) return survey_backup(place, step.survey());
+  if (step.has_publish()) return publish_backup(place, step.publish());
+  if (step.has_span()) {
+    const std::shared_ptr<void> slot = workers_.take_slot(check);
+    return write_span(
+        {*client(), Draft(node_.store.draft_path()).path(), std::bind_front(&Store::open_keys, &node_.store)},
+        place, step.span());
+  }
+  pb::BackupReply reply;
+  *reply.mutable_index() = read_backup_index(place);
+  return reply;
 }
 
 std::shared_ptr<ClusterClient> Exporter::client() {

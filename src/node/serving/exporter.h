@@ -1,23 +1,25 @@
 #pragma once
 
-#include "client/cluster_client.h"
+#include "client/shared_export.h"
 #include "input/roots.h"
 #include "node/context.h"
 #include "node/serving/output_workers.h"
+#include "protocol/backup.pb.h"
 
 namespace prefixsort {
 
-// Carries out the steps of exports to shared storage: see client/shared_export.h. Thread-safe.
+// Carries out the steps of exports to shared storage (client/shared_export.h), and of backups. Thread-safe.
 class Exporter {
  public:
   explicit Exporter(NodeContext& node);
 
-  // Answers an `export_step` or a `root_step`, on another thread.
+  // Answers an `export_step`, a `backup_step` or a `root_step`, on another thread.
   void serve(const std::shared_ptr<const pb::Request>& request, const std::shared_ptr<Incoming>& call);
 
  private:
   // Returns the finished parts, for the first step. `check` is called often, and may throw to stop.
   pb::IdSet run(const Roots& roots, const pb::ExportStep& step, const std::function<void()>& check);
+  pb::BackupReply run(const Roots& roots, const pb::BackupStep& step, const std::function<void()>& check);
   std::shared_ptr<ClusterClient> client();
 
   NodeContext& node_;

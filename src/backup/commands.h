@@ -1,0 +1,41 @@
+#pragma once
+
+#include "client/cluster_client.h"
+#include "client/json.h"
+#include "protocol/backup.pb.h"
+
+// The client's side of backups. No key passes through it, and it need not see the place.
+namespace prefixsort {
+
+struct BackupOptions {
+  std::string table;  // NAME, or NAME@VERSION
+  std::string place;  // an absolute path, or s3://
+  uint64_t keep = 0;  // backups; 0 for all
+  bool from_scratch = false;
+  bool verify = false;  // compares every chain with the table
+  std::function<void(uint64_t done_bytes, uint64_t all_bytes)> progress = [](auto, auto) {};  // may throw
+};
+
+struct BackedUp {
+  pb::Backup backup;
+  std::string warning;  // of damage to earlier ones
+};
+
+BackedUp back_up(ClusterClient& client, const BackupOptions& options);
+pb::BackupIndex list_backups(ClusterClient& client, const std::string& place);
+
+struct RestoreOptions {
+  // The newest backup that has both is taken. 0 stands for any.
+  uint64_t version = 0;
+  uint64_t number = 0;
+  // Is called with the name of the table that was backed up, and may throw to refuse.
+  std::function<void(const std::string&)> permit = [](auto&) {};
+};
+
+// Adds the takedowns, and returns the job to submit. The spec's input is the place.
+pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const RestoreOptions& options);
+
+Json backup_json(const pb::Backup& backup);
+Json backups_json(const pb::BackupIndex& index);
+
+}  // namespace prefixsort

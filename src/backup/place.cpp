@@ -1,0 +1,209 @@
+#include "backup/place.h"
+
+#include <unistd.h>
+
+#include <sstream>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "export/draft_folder.h"
+#include "export/file_output.h"
+#include "export/s3_output.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kSealBytes = 24;
+
+std::string sealed(std::string_view bytes) {
+  return fmt::format("PSBACK01{:016x}{}", checksum(bytes), bytes);
+}
+
+}  // namespace
+
+bool is_damage(const std::exception& error) {
+  return fault_of(error) == Fault::kCorrupt || fault_of(error) == Fault::kMissing;
+}
+
+BackupPlace::BackupPlace(const std::string& path, Options options) : options_(std::move(options)) {
+  const DiskCall call(options_.storage);
+  path_ = is_s3_url(path) ? S3Url::parse_folder(path).text() : (resolve_target(path) / "").string();
+  if (!options_.roots.root_of(path_) || !options_.roots.root_of(path_ + kFiles)) options_.roots.refuse(path);
+}
+
+std::map<std::string, uint64_t> BackupPlace::list(const std::string& folder) const {
+  std::map<std::string, uint64_t> sizes;
+  if (is_s3_url(path_)) {
+    list_objects(S3Url::parse_folder(path_ + folder), {.recursive = false}, [&](const S3Page& page) {
+      for (const S3Object& object : page.objects)
+        sizes[object.url.text().substr(path_.size())] = object.bytes;
+      return true;
+    });
+    return sizes;
+  }
+  const DiskCall call(options_.storage);
+  if (!fs::exists(path_ + folder)) return sizes;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ + folder)) {
+    const DiskCall step(options_.storage);
+    std::error_code gone;
+    const uint64_t bytes = entry.file_size(gone);
+    sizes[folder + entry.path().filename().string()] = gone ? 0 : bytes;
+  }
+  return sizes;
+}
+
+void BackupPlace::remove(const std::string& name) const {
+  if (is_s3_url(path_)) return delete_object(S3Url::parse(path_ + name));
+  const DiskCall call(options_.storage);
+  fs::remove(path_ + name);
+}
+
+void BackupPlace::read_chunks(const std::string& name, const Take& take) const {
+  const std::string path = path_ + name;
+  std::optional<InputFile> file;
+  std::optional<DiskCall> call;
+  if (!is_s3_url(path)) {
+    call.emplace(options_.storage);
+    try {
+      file = options_.roots.open(path);
+    } catch (const Error& error) {
+      if (fs::exists(path)) throw Error(Fault::kDisk, error.what());  // another node may get at it
+    }
+  } else if (const std::optional<S3Object> object = find_object(S3Url::parse(path))) {
+    file.emplace(*object).stop_by(options_.check);
+  }
+  if (!file) fail(Fault::kMissing, "the backup's file {} is missing", path);
+  std::string chunk;
+  for (uint64_t at = 0, bytes = file->size(); at < bytes; at += chunk.size()) {
+    check();
+    chunk.resize(std::min<uint64_t>(kChunkBytes, bytes - at));
+    file->read_at(at, chunk.data(), chunk.size(), bytes);
+    take(chunk);
+  }
+}
+
+void BackupPlace::write_chunks(const std::string& name, uint64_t bytes, const Give& give) const {
+  const Path path = path_ + name;
+  std::unique_ptr<Output> out;
+  if (is_s3_url(path_)) {
+    out = create_object_output(S3Url::parse(path_ + name), scratch(), bytes);
+  } else {
+    const DiskCall call(options_.storage);
+    make_folder(path.parent_path());
+    out = create_file_output(path.parent_path(), path);
+  }
+  give([&](std::string_view chunk) {
+    check();
+    out->write(chunk);
+  });
+  out->finish();
+}
+
+std::string BackupPlace::read_note(const std::string& name) const {
+  std::string stored;
+  read_chunks(name, [&](std::string_view chunk) { stored += chunk; });
+  std::string bytes = stored.substr(std::min(kSealBytes, stored.size()));
+  if (sealed(bytes) != stored)
+    fail(Fault::kCorrupt, "the backup's file {}{} is damaged, or of a later release", path_, name);
+  return bytes;
+}
+
+void BackupPlace::write_note(const std::string& name, const std::string& bytes) const {
+  write_chunks(name, bytes.size(), give_text(sealed(bytes)));
+}
+
+void BackupPlace::write_note_once(const std::string& name, const std::string& bytes) const {
+  if (is_s3_url(path_)) {
+    const S3Url url = S3Url::parse(path_ + name);
+    return put_object_once(url, sealed(bytes), url + ".");
+  }
+  const std::string draft = fmt::format("{}.{:x}", name, random_id());
+  write_note(draft, bytes);
+  const DiskCall call(options_.storage);
+  // The winner may have cleared the draft away.
+  if (::link((path_ + draft).c_str(), (path_ + name).c_str()) != 0 && errno != EEXIST && errno != ENOENT)
+    fail(Fault::kDisk, "cannot link {}{}: {}", path_, name, describe_errno(errno));
+  remove(draft);
+  sync_folder(path_);
+}
+
+std::string BackupPlace::name_of(const pb::BackupFile& file) {
+  return fmt::format("{}{:016x}-{}-{:016x}", kFiles, file.chain(), file.number(), file.checksum());
+}
+
+std::optional<pb::BackupFile> BackupPlace::parse_name(const std::string& name) {
+  std::istringstream text(name.substr(name.find('/') + 1));
+  const auto next = [&](auto base) {
+    uint64_t value = 0;
+    (text >> base >> value).ignore();
+    return value;
+  };
+  pb::BackupFile file;
+  file.set_chain(next(std::hex));
+  file.set_number(next(std::dec));
+  file.set_checksum(next(std::hex));
+  return name.starts_with(name_of(file)) ? std::optional(file) : std::nullopt;
+}
+
+pb::BackupFile BackupPlace::describe(uint64_t chain, uint64_t number, const Give& give) {
+  pb::BackupFile file;
+  file.set_chain(chain);
+  file.set_number(number);
+  give([&](std::string_view chunk) {
+    invariant(file.bytes() % kChunkBytes == 0, "only the last chunk is short");
+    file.set_checksum(checksum(chunk, file.checksum()));
+    file.set_bytes(file.bytes() + chunk.size());
+  });
+  return file;
+}
+
+BackupPlace::Give BackupPlace::give_text(std::string_view bytes) {
+  return [bytes](const Take& take) {
+    for (size_t at = 0; at < bytes.size(); at += kChunkBytes) take(bytes.substr(at, kChunkBytes));
+  };
+}
+
+bool BackupPlace::has(const pb::BackupFile& file) const {
+  const std::string path = path_ + name_of(file);
+  if (is_s3_url(path)) return find_object(S3Url::parse(path)).value_or(S3Object()).bytes == file.bytes();
+  const DiskCall call(options_.storage);
+  std::error_code absent;
+  return fs::file_size(path, absent) == file.bytes();
+}
+
+namespace {
+
+bool passes_unchanged(const pb::BackupFile& file, const BackupPlace::Give& give,
+                      const BackupPlace::Take& take) {
+  const pb::BackupFile passed = BackupPlace::describe(0, 0, [&](const BackupPlace::Take& add) {
+    give([&](std::string_view chunk) {
+      add(chunk);
+      take(chunk);
+    });
+  });
+  return passed.checksum() == file.checksum() && passed.bytes() == file.bytes();
+}
+
+}  // namespace
+
+void BackupPlace::write(const pb::BackupFile& file, const Give& give) const {
+  write_chunks(name_of(file), file.bytes(), [&](const Take& take) {
+    if (!passes_unchanged(file, give, take)) fail(Fault::kDisk, "{} changed a draft", scratch().string());
+  });
+}
+
+void BackupPlace::read(const pb::BackupFile& file, const Take& take) const {
+  if (!passes_unchanged(file, std::bind_front(&BackupPlace::read_chunks, this, name_of(file)), take))
+    fail(Fault::kCorrupt, "the backup's file {}{} is damaged", path_, name_of(file));
+}
+
+std::string BackupPlace::read(const pb::BackupFile& file) const {
+  std::string bytes;
+  read(file, [&](std::string_view chunk) { bytes += chunk; });
+  return bytes;
+}
+
+}  // namespace prefixsort

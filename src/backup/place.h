@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/disk_call.h"
+#include "input/roots.h"
+#include "protocol/backup.pb.h"
+
+namespace prefixsort {
+
+// The folder or S3 prefix that has a table's backups. A file that is absent throws kMissing, and one that is
+// damaged kCorrupt, by name. Thread-safe.
+class BackupPlace {
+ public:
+  static constexpr const char* kFiles = "files/";
+  // Files are read, written and summed in chunks of this size.
+  static constexpr size_t kChunkBytes = 256 << 10;
+  using Take = std::function<void(std::string_view)>;
+  using Give = std::function<void(const Take&)>;
+
+  struct Options {
+    Roots roots;
+    Path scratch;
+    Storage storage = Storage::kOutput;
+    std::function<void()> check = [] {};  // called often, and may throw to stop
+  };
+  BackupPlace(const std::string& path, Options options);
+
+  const std::string& path() const { return path_; }  // ended by a slash
+  const Path& scratch() const { return options_.scratch; }
+  void check() const { options_.check(); }
+
+  // The names and sizes in the place itself, for "", or in kFiles.
+  std::map<std::string, uint64_t> list(const std::string& folder) const;
+  void remove(const std::string& name) const;
+
+  // A *note* is a small file that has its own checksum.
+  std::string read_note(const std::string& name) const;
+  void write_note(const std::string& name, const std::string& bytes) const;
+  // Of several that write one name, the first wins.
+  void write_note_once(const std::string& name, const std::string& bytes) const;
+
+  // All other files are named for their checksums, so whoever writes a name writes the same bytes.
+  static std::string name_of(const pb::BackupFile& file);
+  // Of a name that starts as those do. It has no size.
+  static std::optional<pb::BackupFile> parse_name(const std::string& name);
+  static pb::BackupFile describe(uint64_t chain, uint64_t number, const Give& give);
+  static Give give_text(std::string_view bytes);
+  bool has(const pb::BackupFile& file) const;
+  void write(const pb::BackupFile& file, const Give& give) const;
+  // Damage throws only after the last chunk.
+  void read(const pb::BackupFile& file, const Take& take) const;
+  std::string read(const pb::BackupFile& file) const;
+
+ private:
+  void read_chunks(const std::string& name, const Take& take) const;
+  void write_chunks(const std::string& name, uint64_t bytes, const Give& give) const;
+
+  Options options_;
+  std::string path_;
+};
+
+// Whether it is one of those two errors.
+bool is_damage(const std::exception& error);
+
+}  // namespace prefixsort

@@ -1,0 +1,186 @@
+#include "backup/write_span.h"
+
+#include "backup/chain.h"
+#include "backup/span_plan.h"
+#include "client/table_changes.h"
+#include "exchange/recovery/recovery_file.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+// A cursor over all that a table stores within some bounds, with LCPs.
+class StoredKeys {
+ public:
+  StoredKeys(OpenTable& table, const KeyBounds& bounds)
+      : keys_(table, {.slices = table.everything(), .bounds = bounds, .as_stored = true}) {}
+
+  bool next() {
+    if (!keys_.next()) return false;
+    entry_ = keys_.entry();
+    entry_.lcp = static_cast<uint32_t>(common_prefix(std::string_view(last_.view()), entry_.key));
+    last_.advance(entry_.lcp, entry_.key.substr(entry_.lcp));
+    return true;
+  }
+  const Entry& entry() const { return entry_; }
+  const Totals& totals() const { return keys_.stored(); }  // at the end
+
+ private:
+  TableCursor keys_;
+  KeyBuffer last_;
+  Entry entry_;
+};
+
+// That of its first range.
+std::shared_ptr<const KeyModel> fetch_model(OpenTable& table) {
+  std::shared_ptr<const KeyModel> model = KeyModel::none();
+  if (table.ranges() == 0) return model;
+  pb::Request request;
+  const auto offered = table.models().offer(*request.mutable_read_blocks());
+  request.mutable_read_blocks()->set_ordinal(0);
+  request.mutable_read_blocks()->set_takes_model(true);
+  CopyCall call(table, 0, request);
+  call.start_waiting();
+  while (!call.poll(
+      [&](const std::string& page) { model = table.models().take(Page::verified(page), offered); }))
+    table.note_step(0, true);
+  return model;
+}
+
+class SpanWriter {
+ public:
+  SpanWriter(const SpanHost& host, const BackupPlace& place, const pb::BackupStep::Span& step)
+      : place_(place),
+        step_(step),
+        host_(host),
+        table_(host.client, step.table(), [&place](ReadStep) { place.check(); }) {
+    const Bounds bounds = Bounds::of_message(step.bounds());
+    bounds_ = {bounds.from, bounds.to};
+  }
+
+  // A file of this node's that has just the span's keys is a first piece as it is.
+  std::optional<pb::BackupSpan> copy_own_file() const try {
+    if (!step_.is_one_range() || table_.ranges() != 1) return std::nullopt;
+    const KeyFile file(host_.open_own(table_.range(0).segment()));
+    const pb::SegmentMetadata metadata = read_metadata(file).segment();
+    if (metadata.has_parent() || !file.is_indexed() ||
+        to_totals(metadata.kept()) != to_totals(table_.range(0).totals()))
+      return std::nullopt;
+    const uint64_t tails_bytes = metadata.read().bytes() - metadata.prefix_sum();
+    return start_chain(file, metadata.kept(), std::max(tails_bytes, file.bytes()));
+  } catch (const Error& error) {
+    if (!is_damage(error)) throw;
+    return std::nullopt;
+  }
+
+  pb::BackupSpan write_all() {
+    KeyFileWriter out = start_piece(fetch_model(table_));
+    StoredKeys keys(table_, bounds_);
+    while (keys.next()) out.add(keys.entry());
+    out.finish();
+    return start_chain(KeyFile(File::open(host_.draft)), to_message(keys.totals()), out.front_coded_bytes());
+  }
+
+  // Nothing if the chain would then be worn out.
+  std::optional<pb::BackupSpan> write_changes() {
+    pb::BackupSpan span = step_.before();
+    KeyFileWriter out = start_piece(model_of(place_, span));
+    Totals totals = to_totals(span.totals());
+    std::optional<std::string> last;
+    read_changes([&](const KeyChange& change) {
+      const auto [key, copies] = change;
+      if (copies == 0) return;
+      out.add({key, static_cast<uint32_t>(last ? common_prefix(*last, key) : 0), count_of_change(copies)});
+      last = key;
+      totals.add(key, copies);
+      if (copies < 0) span.set_removed_keys(span.removed_keys() - copies);
+    });
+    if (!last) return span;
+    *span.mutable_totals() = to_message(totals);
+    if (has_lost_most(span)) return std::nullopt;
+    out.finish();
+    add_piece(place_, step_.number(), KeyFile(File::open(host_.draft)), span);
+    return span;
+  }
+
+ private:
+  void read_changes(const TableChanges::Take& take) {
+    if (step_.has_table_before()) {
+      const auto watcher = [&](ReadStep) { place_.check(); };
+      return TableChanges(host_.client, step_.table_before(), step_.table(), watcher).read(take, bounds_);
+    }
+    Chain chain(place_, step_.before());
+    KeyFileCursor first(*chain.fetch());
+    Chain::Cursor<KeyFileCursor> before(chain, first);
+    StoredKeys now(table_, bounds_);
+    for (PairMerge merge; merge.next(before, now);) {
+      const uint64_t copies =
+          (merge.in_right() ? now.entry().count : 0) - (merge.in_left() ? before.entry().count : 0);
+      if (copies != 0) take({merge.key(), static_cast<int64_t>(copies)});
+    }
+  }
+
+  KeyFileWriter start_piece(std::shared_ptr<const KeyModel> model) const {
+    return {File::create(host_.draft), {.codec = Codec::kBalanced}, std::move(model)};
+  }
+
+  pb::BackupSpan start_chain(const KeyFile& first, const pb::Totals& totals,
+                             uint64_t front_coded_bytes) const {
+    pb::BackupSpan span;
+    span.set_from(bounds_.from);
+    span.set_text_bytes(totals.bytes());
+    span.set_front_coded_bytes(front_coded_bytes);
+    *span.mutable_totals() = totals;
+    add_piece(place_, step_.number(), first, span);
+    return span;
+  }
+
+  const BackupPlace& place_;
+  const pb::BackupStep::Span& step_;
+  const SpanHost& host_;
+  OpenTable table_;
+  KeyBounds bounds_;
+};
+
+// Of the note that has the step's result. It is the same if the keys are, and is cleared with other files.
+std::string receipt_name(const pb::BackupStep::Span& step) {
+  pb::BackupFile file;
+  file.set_number(step.number());
+  file.set_chain(step.has_table_before() ? 2 : 0);  // so that --verify reads the chain; no chain is even
+  file.set_checksum(checksum(step.bounds().SerializeAsString(),
+                             checksum(step.before().SerializeAsString(), hash_of_segments(step.table()))));
+  return BackupPlace::name_of(file) + ".done";
+}
+
+std::optional<pb::BackupReply> read_receipt(const BackupPlace& place, const std::string& name) try {
+  auto reply = parse<pb::BackupReply>(place.read_note(name));
+  const pb::BackupSpan& span = reply.spans().spans().at(0);
+  if (!place.has(span.top()) || (span.has_model() && !place.has(span.model()))) return std::nullopt;
+  return reply;
+} catch (const Error& error) {
+  if (!is_damage(error)) throw;
+  return std::nullopt;
+}
+
+}  // namespace
+
+pb::BackupReply write_span(const SpanHost& host, const BackupPlace& place, const pb::BackupStep::Span& step) {
+  if (auto earlier = read_receipt(place, receipt_name(step))) return *earlier;
+  SpanWriter writer(host, place, step);
+  pb::BackupReply reply;
+  std::optional<pb::BackupSpan> span;
+  try {
+    if (step.has_before()) span = writer.write_changes();
+  } catch (const Error& error) {
+    if (!is_damage(error)) throw;
+    reply.set_warning(error.what());
+  }
+  if (!span) span = writer.copy_own_file();
+  if (!span) span = writer.write_all();
+  span->set_segments(hash_of_segments(step.table()));
+  *reply.mutable_spans()->add_spans() = *span;
+  place.write_note(receipt_name(step), reply.SerializeAsString());
+  return reply;
+}
+
+}  // namespace prefixsort
