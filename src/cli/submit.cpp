@@ -216,6 +216,7 @@ void define_restore(CLI::App& command) {
   command.add_option_function<std::string>("source", take, "The folder or s3://BUCKET/FOLDER of the backups")
       ->required()
       ->type_name("SOURCE");
+  command.get_option("--if-version")->transform(decimal(0));
   command.get_option("--keep")->description("How many versions the table keeps; by default, as backed up");
   for (CLI::Option* option : {command.get_option("--keep"),
                               command.add_option("--version", options.restore.version,
