@@ -3,6 +3,7 @@
 import collections
 import random
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -123,6 +124,17 @@ def test_a_merge_replaces_damaged_copies_of_its_base_before_it_commits(five, add
     five.run("merge", "t", "-", "--keep", 1, stdin=added)
     five.destroy(*(node_of(path) for path in paths if path != damaged))
     assert five.run("cat", "t").stdout == b"".join(sorted((keys + added).splitlines(keepends=True)))
+
+
+def test_the_first_merge_after_a_mirror_before_commit_reads_little(five):
+    def bytes_read():
+        return sum(int(Path(f"/proc/{five.pid(f'n{at}')}/io").read_text().split()[1]) for at in range(5))
+
+    mirrored_table(five)
+    stored = sum(paths[0].stat().st_size for paths in copies(five, "segment-*").values())
+    before = bytes_read()
+    five.run("merge", "t", "-", stdin=b"zzz\n")
+    assert bytes_read() - before < stored / 2
 
 
 def test_a_merge_into_lost_keys_fails_at_once(five):

@@ -1,6 +1,7 @@
 #include "leader/jobs/job_history.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "base/checksum.h"
@@ -95,12 +96,12 @@ void JobHistory::visit_batches(std::string_view kind,
   for (const uint64_t number : records_.jobs_with(kind)) visit(batch_of(kind, number));
 }
 
-void JobHistory::advance(const std::function<std::set<uint64_t>()>& in_use) {
+void JobHistory::advance(const World& world, const std::function<std::set<uint64_t>()>& in_use) {
   if (std::exchange(recalled_version_, files_.version()) != files_.version()) recall_jobs_with_files();
   if (records_.jobs().size() < weighed_jobs_ + kBatchJobs) return;
   const std::vector<const pb::JobRecord*> jobs = surplus(in_use());
   weighed_jobs_ = jobs.size() < kBatchJobs ? records_.jobs().size() : 0;
-  if (jobs.size() >= kBatchJobs) forget(std::span(jobs).last(kBatchJobs));
+  if (jobs.size() >= kBatchJobs) forget(std::span(jobs).last(kBatchJobs), world);
 }
 
 // Only a record that says that a job has ended lets its files go, and a node that was away may bring some
@@ -145,7 +146,7 @@ std::vector<const pb::JobRecord*> JobHistory::surplus(std::set<uint64_t> in_use)
   return jobs;
 }
 
-void JobHistory::forget(std::span<const pb::JobRecord* const> jobs) {
+void JobHistory::forget(std::span<const pb::JobRecord* const> jobs, const World& world) {
   Records::Change change;
   pb::ForgottenJobs batch;
   std::map<uint64_t, uint64_t> bases;
@@ -165,10 +166,34 @@ void JobHistory::forget(std::span<const pb::JobRecord* const> jobs) {
   }
   Ids numbers = records_.jobs_with("forgotten");
   std::ranges::sort(numbers);
+  Ids away;
+  for (NodeId node = 0; node < world.nodes.size(); ++node) {
+    if (!world.nodes[node].keeps() && !world.nodes[node].drained) away.push_back(node);
+  }
+  if (!away.empty()) {
+    const pb::ForgottenJobs last =
+        numbers.empty() ? pb::ForgottenJobs() : batch_of("forgotten", numbers.back());
+    const uint64_t latest = std::ranges::max(records_.jobs() | std::views::values |
+                                             std::views::transform(&pb::JobRecord::sequence));
+    *batch.mutable_away() = to_id_set(away);
+    batch.set_away_sequence(std::ranges::includes(to_ids(last.away()), away) ? last.away_sequence() : latest);
+    batch.set_least_sequence(std::ranges::min(jobs, {}, &pb::JobRecord::sequence)->sequence());
+  }
   change.put("forgotten", numbers.empty() ? 0 : numbers.back() + 1, batch);
   if (numbers.size() * Records::memory_bytes_of("forgotten/", 16 * kBatchJobs) > memory_bytes_ / 16)
-    keep_only_requests(numbers.front(), change);
+    keep_only_requests(least_needed(numbers, away), change);
   records_.write(change, {});
+}
+
+// The oldest that has no job whose files may be on a node which is still away.
+uint64_t JobHistory::least_needed(const Ids& batches, const Ids& away) const {
+  for (const uint64_t number : batches) {
+    const pb::ForgottenJobs batch = batch_of("forgotten", number);
+    if (batch.least_sequence() > batch.away_sequence() ||
+        std::ranges::find_first_of(away, to_ids(batch.away())) == away.end())
+      return number;
+  }
+  return batches.front();
 }
 
 // An id that became free would let a late retry of a merge add its keys again.

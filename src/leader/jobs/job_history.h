@@ -4,6 +4,7 @@
 #include <span>
 
 #include "job/file_index.h"
+#include "job/world.h"
 #include "leader/records.h"
 
 namespace prefixsort {
@@ -25,7 +26,7 @@ class JobHistory {
   void check_known(uint64_t job) const;
 
   // `in_use` is asked for the jobs that must stay, beside those that have files or other records.
-  void advance(const std::function<std::set<uint64_t>()>& in_use);
+  void advance(const World& world, const std::function<std::set<uint64_t>()>& in_use);
 
  private:
   bool is_undone(const pb::JobRecord& job) const;
@@ -33,7 +34,8 @@ class JobHistory {
   void visit_batches(std::string_view kind, const std::function<void(const pb::ForgottenJobs&)>& visit) const;
   void recall_jobs_with_files();
   std::vector<const pb::JobRecord*> surplus(std::set<uint64_t> in_use) const;
-  void forget(std::span<const pb::JobRecord* const> jobs);
+  void forget(std::span<const pb::JobRecord* const> jobs, const World& world);
+  uint64_t least_needed(const Ids& batches, const Ids& away) const;
   void keep_only_requests(uint64_t number, Records::Change& change) const;
 
   Records& records_;

@@ -15,6 +15,7 @@ class JobHistoryTest : public RecordsTest {
       pb::JobRecord record;
       record.set_base_job(last_job_);
       record.set_id(++last_job_);
+      record.set_sequence(last_job_);
       record.set_state(pb::JOB_COMMITTED);
       record.set_ended_unix_ms(static_cast<int64_t>(last_job_));
       record.set_submitted_unix_ms(record.ended_unix_ms());
@@ -24,7 +25,7 @@ class JobHistoryTest : public RecordsTest {
     }
   }
   void advance() {
-    history_.advance([] { return std::set<uint64_t>{2}; });
+    history_.advance(world_, [] { return std::set<uint64_t>{2}; });
   }
   void add_file(uint64_t job) {
     pb::FileInfo info;
@@ -32,6 +33,7 @@ class JobHistoryTest : public RecordsTest {
     files_.add(0, info);
   }
 
+  World world_{.nodes = {{.up = true}, {.up = true}}};
   FileIndex files_;
   JobHistory history_{records_, files_, kMemoryBytes};
   uint64_t last_job_ = 0;
@@ -56,7 +58,7 @@ TEST_F(JobHistoryTest, HoweverMuchMemoryThereIsTheRecordsFitOneMessage) {
   for (uint64_t job = 1; job <= 1200; ++job) {
     record.set_id(job);
     records_.write(Records::Change().put_job(record), {});
-    history.advance([] { return std::set<uint64_t>(); });
+    history.advance(world_, [] { return std::set<uint64_t>(); });
   }
   EXPECT_LT(records_.jobs().size() * record.ByteSizeLong(), kMaxMessageBytes * 2 / 3);
 }
@@ -83,6 +85,19 @@ TEST_F(JobHistoryTest, FilesThatComeBackFindTheirJobEndedUnlessItIsUnheardOf) {
   EXPECT_THROW(history_.check_known(7), Error) << "its verdict is made up";
   history_.check_known(1000);
   EXPECT_FALSE(records_.jobs().contains(5000));
+}
+
+TEST_F(JobHistoryTest, SoTheyDoHoweverLongTheirNodeWasAway) {
+  for (NodeView& node : world_.nodes) {
+    commit_jobs(1000);
+    node.up = false;
+    commit_jobs(9000);
+  }
+  for (const uint64_t job : {999, 5000, 10'999}) add_file(job);
+  advance();
+  EXPECT_TRUE(records_.jobs().contains(999));
+  EXPECT_TRUE(records_.jobs().contains(10'999));
+  EXPECT_FALSE(records_.jobs().contains(5000)) << "no node can have its files";
 }
 
 }  // namespace

@@ -156,7 +156,7 @@ void JobQueue::advance(int64_t now_ms) {
   std::erase_if(loaders_, [&](const auto& loader) { return !loading_.contains(loader.first); });
   std::erase_if(load_checks_, [&](const auto& checks) { return !loading_.contains(checks.first); });
   for (auto& [job, checks] : load_checks_) checks.advance();
-  history_.advance([&] {
+  history_.advance(context_.world, [&] {
     TableManager::Jobs jobs = jobs_in_use();
     jobs.read.merge(jobs.open);
     for (const Watcher& watcher : watchers_) jobs.read.insert(watcher.request.job());

@@ -101,7 +101,7 @@ void Store::publish(const Path& draft, const pb::FileName& name, Publishing how)
 size_t Store::publish_all(const Path& draft, std::span<const pb::FileName> names, Publishing how) {
   disk_.check();
   const File file = File::open(draft);
-  if (how.reads_back) InodeStatus::backdate(file);
+  InodeStatus::backdate(file);
   file.sync();
   if (how.reads_back) file.drop_cache();
   std::vector<Stored> arrivals;

@@ -121,10 +121,9 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
 
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
                              const Task& task) {
-  if (command.has_digest()) {
-    node.store.claim(command.name(), command.digest());
-    node.store.check(command.name());
-  }
+  if (command.has_digest()) node.store.claim(command.name(), command.digest());
+  // A mirror reads the file in any case, and a merge need not read one that has a check on record.
+  if (command.has_digest() || charge.counter == Counter::kMirror) node.store.check(command.name());
   const auto copy = node.store.info(command.name()).segment().has_parent() ? copy_delta : copy_file;
   // The target checks what it gets, so the damage that it finds may be here.
   return node.store.check_on_failure(command.name(), [&] { return copy(node, charge, command, task); });

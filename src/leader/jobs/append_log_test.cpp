@@ -1,0 +1,70 @@
+#include "leader/jobs/append_log.h"
+
+#include "leader/test_records.h"
+
+namespace prefixsort {
+namespace {
+
+struct ClockOnly : LeaderEnv {
+  int64_t steady_ms() const override { return now_ms; }
+  int64_t unix_ms() const override { return now_ms; }
+  void call(NodeId /*node*/, std::string /*request*/, CallOptions /*options*/,
+            Network::Callback /*done*/) override {}
+  void disconnect(NodeId /*node*/) override {}
+  Meter& meter() override { std::abort(); }
+  void share_plan(uint64_t /*job*/, uint64_t /*epoch*/, const std::string& /*plan*/) override {}
+  uint64_t held_plan_epoch(uint64_t /*job*/) override { return 0; }
+  void take_memory(uint64_t /*bytes*/) override {}
+  void write_log(std::string_view /*event*/, std::string_view /*message*/) override {}
+
+  int64_t now_ms = 0;
+};
+
+using AppendLogTest = RecordsTest;
+
+TEST_F(AppendLogTest, AFullLogRefusesPostsAndDropsNoIdBeforeItsTime) {
+  constexpr uint64_t kMemoryBytes = 16 << 20;
+  ClockOnly host;
+  host.cluster = std::make_shared<ClusterFile>(ClusterFile{.memory_bytes = kMemoryBytes});
+  AppendLog log(host, records_);
+  const auto has_room = [&] {
+    try {
+      log.check_room();
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  pb::Posts first;
+  uint64_t posts = 0;
+  while (has_room()) {
+    pb::JobRecord job;
+    job.set_version(posts + 1);
+    for (int left = 20; left > 0; --left) {
+      pb::Post& post = *job.mutable_spec()->mutable_append()->add_posts();
+      post.set_id(++posts);
+      post.set_ticket(log.ticket());
+    }
+    if (first.posts().empty()) first = job.spec().append();
+    Records::Change change;
+    log.add(job, change);
+    records_.write(change, {});
+    ASSERT_LT(records_.memory_bytes(), kMemoryBytes / 16);
+  }
+  EXPECT_GT(posts, 10'000);
+  EXPECT_THROW(AppendLog(host, records_).check_room(), Error) << "as a new leader finds it";
+
+  host.now_ms = AppendLog::kKeptMs - 1;
+  log.drop_old();
+  EXPECT_FALSE(has_room());
+  EXPECT_EQ(log.find(first).states(0).version(), 1);
+
+  ++host.now_ms;
+  log.drop_old();
+  EXPECT_TRUE(has_room());
+  EXPECT_TRUE(log.find(first).states(0).is_too_late());
+  EXPECT_THROW(log.check(first), Error);
+}
+
+}  // namespace
+}  // namespace prefixsort
