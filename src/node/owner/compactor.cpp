@@ -166,7 +166,7 @@ void Compactor::step() {
 
 bool Compactor::pass() {
   const uint64_t version = node_.store.version();
-  if (version == seen_version_) return false;
+  if (version == seen_version_ || steady_ms() < next_plan_ms_) return false;
   const int64_t began_ms = steady_ms();
   std::vector<Compaction> plan;
   for (const FileKey& base : node_.store.bases())
@@ -174,7 +174,8 @@ bool Compactor::pass() {
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
   std::ranges::sort(plan, {}, [](const Compaction& one) { return std::pair(one.flattens, one.layer); });
   std::optional<MergedDeltas> merged(node_.store);
-  const int64_t stale_ms = steady_ms() + std::max<int64_t>(1000, 20 * (steady_ms() - began_ms));
+  next_plan_ms_ = steady_ms() + (20 * (steady_ms() - began_ms));
+  const int64_t stale_ms = std::max(next_plan_ms_, steady_ms() + 1000);
   bool put_off = false;
   for (const Compaction& one : plan) {
     if (commits_waiting > 0 || (!one.is_urgent && node_.tasks.count() > 0)) {

@@ -28,6 +28,7 @@ class Compactor {
   NodeContext& node_;
   std::atomic<bool> running_ = false;
   uint64_t seen_version_ = 0;
+  int64_t next_plan_ms_ = 0;              // so that planning takes at most a twentieth of a core
   Workers worker_{1, kJobNiceness + 10};  // as the updates, whose deltas it must keep up with
 };
 

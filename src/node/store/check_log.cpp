@@ -149,7 +149,7 @@ void CheckLog::keep_only(std::span<const FileKey> sorted_files) {
   const auto is_gone = [&](const auto& entry) {
     return !std::ranges::binary_search(sorted_files, entry.first);
   };
-  if (std::erase_if(entries_, is_gone) > 0) has_changed_ = true;
+  if (erase_if(entries_, is_gone) > 0) has_changed_ = true;
 }
 
 }  // namespace prefixsort

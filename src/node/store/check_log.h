@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
 #include <mutex>
 #include <span>
 
@@ -58,7 +58,7 @@ class CheckLog {
   const Path path_;
   const Clocks clocks_;
   std::mutex mutex_;  // never held across the disk
-  std::map<FileKey, Entry> entries_;
+  boost::unordered_flat_map<FileKey, Entry> entries_;
   int64_t wall_lead_ms_ = INT64_MIN;
   bool has_changed_ = false;
 };

@@ -73,7 +73,9 @@ Path Store::folder_of(uint64_t job) const { return data_ / job_name(job); }
 
 Path Store::path_of(const pb::FileName& name) const { return folder_of(name.job()) / to_text(name); }
 
-Path Store::path_of(const Stored& stored) const { return folder_of(stored.info.name().job()) / stored.file; }
+Path Store::path_of(const Stored& stored) const {
+  return fmt::format("{}/{}/{}", data_.native(), job_name(stored.info.name().job()), stored.file);
+}
 
 Path Store::run_path(const pb::FileName& source, uint32_t run) const {
   return folder_of(source.job()) / run_name(source.id(), run);

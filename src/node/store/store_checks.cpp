@@ -137,9 +137,15 @@ std::vector<AgedFile> Store::survey_checks() {
 
 void Store::check(const pb::FileName& name, bool by_age) {
   std::unique_lock lock(mutex_);
-  const FileKey key = listed(name).key();
+  const Stored* layer = &listed(name);
+  const FileKey key = layer->key();
+  // A merge asks for every file of its table, so the usual case looks each up only once.
+  const uint64_t version = version_;
+  bool is_plain = layer->is_readable && layer->info.has_segment();
   // Each parent is the one that the file above has just named.
-  for (const Stored* layer = find(key); layer != nullptr;) {
+  while (layer != nullptr) {
+    const std::optional<FileKey> parent = layer->parent();
+    is_plain &= !parent || layer->info.segment().has_parent_digest();
     const FileKey checked = layer->key();
     const bool may_skip = by_age && !layer->is_damaged && !withheld_.contains(checked);
     const std::vector<Path> paths = paths_of(*layer);
@@ -148,9 +154,10 @@ void Store::check(const pb::FileName& name, bool by_age) {
       if (const std::optional<Error> damage = scrub(checked)) throw Error(*damage);
     }
     lock.lock();
-    layer = find(checked);
-    if (layer != nullptr) layer = find(layer->parent());
+    layer = find(version_ == version ? parent : checked);
+    if (layer != nullptr && version_ != version) layer = find(layer->parent());
   }
+  if (is_plain && version_ == version) return;
   if (const Stored* top = find(key); top != nullptr && !top->is_readable)
     fail(Fault::kCorrupt, "{} has been set aside", path_of(*top).string());
   lock.unlock();
