@@ -17,6 +17,9 @@ constexpr double kMostNewShare = 0.45;
 constexpr double kFrontCodedShare = 0.6;
 // A first night's ranges are up to 1.25 times the mean, and samples err by about a third.
 constexpr double kMostOverMean = 2.5;
+// The pieces of a range are rewritten. So if all ranges are too large, a night splits only so many times what
+// it adds, which is half of what holders rewrite in any case.
+constexpr double kSplitPerAddedByte = 4;
 
 // One range of the base tonight. Sizes are front-coded bytes, by estimate.
 struct Drift {
@@ -73,14 +76,22 @@ bool only_adds(const Night& night) { return night.extends_base && !night.source_
 
 class RangeCutter {
  public:
-  RangeCutter(const Night& night, double mean_bytes)
-      : night_(night), mean_bytes_(mean_bytes), sample_(night.sample), has_sample_(sample_.next()) {}
+  RangeCutter(const Night& night, double mean_bytes, const Drift& all)
+      : night_(night),
+        mean_bytes_(mean_bytes),
+        outsize_bytes_(kMostOverMean * all.size /
+                       static_cast<double>(night.base.version.splitters.size() + 1)),
+        splittable_bytes_(kSplitPerAddedByte * all.added),
+        sample_(night.sample),
+        has_sample_(sample_.next()) {}
 
   void add(size_t range, const Drift& drift) {
     const Bounds bounds = Bounds::of_range(night_.base.version.splitters, range);
     const bool empty = night_.base.version.range(range).parts() == 0;
     const bool flooded = drift.added > std::max(drift.before, mean_bytes_);
-    const bool cut = flooded || drift.size > kMostOverMean * mean_bytes_;
+    const bool may_split = drift.size > outsize_bytes_ || splittable_bytes_ > 0;
+    const bool cut = flooded || (may_split && drift.size > kMostOverMean * mean_bytes_);
+    if (cut) splittable_bytes_ -= drift.size;
     // An empty range joins the one before it. One at the start joins the one after it.
     if (range > 0 && (cut || (!empty && has_keys_))) start_range(bounds.from);
     has_keys_ |= !empty || cut;
@@ -140,7 +151,9 @@ class RangeCutter {
   }
 
   const Night& night_;
-  double mean_bytes_;
+  double mean_bytes_;  // that is wanted
+  double outsize_bytes_;
+  double splittable_bytes_;
   double bytes_per_sample_ = bytes_per_sample_of(night_);
   KeyList::Cursor sample_;
   bool has_sample_;
@@ -280,8 +293,9 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
     if (outweighs) return {.why_not = "the new keys outweigh the byte bound"};
   }
   const std::vector<Drift> drifts = measure_drift(night);
-  double total_bytes = 1;
-  for (const Drift& drift : drifts) total_bytes += drift.size;
+  Drift all;
+  for (const Drift& drift : drifts) all = {.added = all.added + drift.added, .size = all.size + drift.size};
+  const double total_bytes = 1 + all.size;
   const uint64_t wanted =
       std::min(wanted_ranges(static_cast<uint64_t>(total_bytes), cluster.nodes, cluster), night.most_ranges);
   const uint64_t most_bytes = bytes_for_ranges(night.source_set, cluster, sizing);
@@ -292,7 +306,7 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
   bool affordable = false;
   for (double mean_bytes = total_bytes / static_cast<double>(wanted);
        !affordable && (plan.weights().empty() || mean_bytes < 4 * total_bytes); mean_bytes *= 2) {
-    RangeCutter cutter(night, mean_bytes);
+    RangeCutter cutter(night, mean_bytes, all);
     for (size_t range = 0; range < drifts.size(); ++range) cutter.add(range, drifts[range]);
     Cut cut = cutter.finish();
     plan = std::move(cut.plan);

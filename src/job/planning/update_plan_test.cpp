@@ -25,6 +25,7 @@ class UpdatePlanTest : public testing::Test {
     base.version.record.mutable_spec();
     base.copy_bytes = copy_bytes;
     base.prefix_sum = base_prefix_sum;
+    base.plan.set_front_coded_bytes(base_bytes);
     KeyList sample;
     for (size_t range = 0; range < kRanges; ++range) {
       if (range > 0) splitters->add(key(range), 0);
@@ -51,6 +52,7 @@ class UpdatePlanTest : public testing::Test {
 
   bool extends_base = false;
   uint64_t copy_bytes = 0;
+  uint64_t base_bytes = 0;
   uint64_t base_prefix_sum = 0;
   uint64_t bytes_per_credit = 1;
   std::vector<uint64_t> base_credits;
@@ -64,6 +66,15 @@ TEST_F(UpdatePlanTest, ASmallChangeKeepsEveryRange) {
   const pb::Plan kept = plan().value_or(pb::Plan());
   EXPECT_EQ(kept.weights_size(), kRanges);
   EXPECT_EQ(to_ids(kept.updates()).size(), kRanges);
+}
+
+TEST_F(UpdatePlanTest, IfAllRangesAreTooLargeANightSplitsAsManyAsItsSizeWarrants) {
+  extends_base = true;
+  base_bytes = 100 * kRanges * kRangeBytes;
+  const KeyList splitters(plan(1).value_or(pb::Plan()).splitters());
+  std::map<std::string, size_t> pieces;
+  for (KeyList::Cursor bound(splitters); bound.next();) ++pieces[std::string(bound.entry().key.substr(0, 3))];
+  EXPECT_EQ(std::ranges::count_if(pieces, [](const auto& range) { return range.second > 1; }), 3);
 }
 
 TEST_F(UpdatePlanTest, MostlyNewKeysStartFromScratch) { EXPECT_FALSE(plan(0.6)); }
