@@ -62,11 +62,12 @@ void sample_segment(const Segment& segment, uint64_t bytes, KeySample& sample) {
 }
 
 std::shared_ptr<const KeyModel> better_model(const Segment& segment,
-                                             const std::shared_ptr<const KeyModel>& rival) {
+                                             const std::shared_ptr<const KeyModel>& rival,
+                                             bool prefers_rival) {
   const auto& own = segment.bottom().key_model();
   if (own->empty() && rival->empty()) return own;
   std::shared_ptr<const KeyModel> best = own;
-  double least_bytes = estimate_file_bytes(segment, own) * 15 / 16;
+  double least_bytes = estimate_file_bytes(segment, own) * (prefers_rival ? 18 : 15) / 16;
   for (const auto& model : {KeyModel::none(), rival}) {
     const double bytes = estimate_file_bytes(segment, model);
     if (bytes < least_bytes) best = model;
