@@ -243,7 +243,8 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     change.put("chunks", job, request.upload());
     if (request.base_job() != 0) tables_.repairer(request.base_job());  // throws if it is gone
     record.set_base_job(request.base_job());
-    if (request.has_plan()) change.put("plan", job, request.plan());
+    // An earlier leader may have got so far.
+    if (request.has_plan() && !context_.records.has("plan", job)) change.put("plan", job, request.plan());
     if (request.has_files()) {
       pb::JobInput input;
       input.set_secret(request.files().secret());
