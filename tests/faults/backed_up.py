@@ -20,6 +20,15 @@ ROUNDS = 6
 TABLE, FOLLOWER = "archive", "follower"
 
 
+class Bystander(Client):
+    """A seed ends by listing every table's versions, but the checker's model has neither of these two."""
+
+    def versions(self, table: str) -> list[int]:
+        if table not in (TABLE, FOLLOWER):
+            return super().versions(table)
+        return [one["version"] for one in self.run("aside", "versions", table, "--json")["json"]["versions"]]
+
+
 class Archivist:
     """The only writer of its tables, so it knows their keys. The checker's model is not told of them."""
 
@@ -103,7 +112,7 @@ def seeded(seed: int) -> Scenario:
     """As with plain seeds, every third strikes one machine only, and every fourth ends no process."""
 
     def play(bed: Testbed, client: Client) -> None:
-        on_s3 = seed % 2 == 1
+        client, on_s3 = Bystander(bed), seed % 2 == 1
         if on_s3:
             Bucket(bed.setup.out / "s3")
         archivist = Archivist(client, seed, f"s3://{BUCKET}/out/b" if on_s3 else str(bed.exports / "b"))
