@@ -14,7 +14,7 @@ constexpr uint64_t kCutBytes = 4 << 20;
 // An object is checked as a whole, and so is a file whose changes show only in a second read.
 bool CutPiece::suits(const InputPiece& piece) {
   const InputFile& file = piece.file;
-  return !piece.is_chunk && !file.is_object() && !file.may_change_unseen() &&
+  return !piece.is_chunk && !file.is_object() && !file.needs_second_read() &&
          std::min(piece.end, file.size()) > piece.begin + kCutBytes &&
          file.compression() == Compression::kNone;
 }

@@ -51,7 +51,7 @@ size_t FileSource::read(char* out, size_t size) {
   const size_t got =
       position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size, end_);
   if (watcher_) watcher_(position_, {out, got});
-  if (file_.may_change_unseen()) crc_ = libdeflate_crc32(crc_, out, got);
+  if (file_.needs_second_read()) crc_ = libdeflate_crc32(crc_, out, got);
   position_ += got;
   if (got == 0) {
     check_unchanged();
@@ -64,7 +64,7 @@ size_t FileSource::read(char* out, size_t size) {
 void FileSource::check_unchanged() const {
   constexpr uint64_t kStepBytes = uint64_t{256} << 10;
   file_.check_unchanged();
-  if (!file_.may_change_unseen()) return;
+  if (!file_.needs_second_read()) return;
   uint32_t crc = 0;
   for (uint64_t at = begin_; at < position_; at += kStepBytes) {
     const std::string bytes = peek(at, std::min(kStepBytes, position_ - at));

@@ -34,6 +34,7 @@ InputFile InputFile::duplicate() const {
   InputFile copy = File(twin, path());
   copy.state_ = state_;
   copy.mapped_writes_ = mapped_writes_;
+  copy.writers_ = writers_;
   return copy;
 }
 
@@ -44,13 +45,22 @@ void InputFile::fix_state(std::optional<FileState> state) {
   await_next_tick(*state_);
   await_writers(descriptor());
   mapped_writes_ = find_mapped_writes(descriptor());
+  // Ending a watch can take the kernel as long as reading so much again.
+  constexpr uint64_t kLeastWatchedBytes = 16 << 20;
+  if (may_change_unseen() && size() >= kLeastWatchedBytes) writers_ = WriterWatch::start(descriptor());
   check_unchanged();
 }
 
 void InputFile::check_unchanged() const {
   if (object_) object_->reader.verify();
   if (state_ && state_of(descriptor()) != state_) refuse_changed(path().native());
-  if (mapped_writes_ != MappedWrites::kShowInTimes &&
+  if (writers_ && writers_->has_seen_writer(descriptor())) {
+    fail(
+        Fault::kBadInput,
+        "{} was opened for writing, and may have changed while the job ran; submit again once it is complete",
+        path().string());
+  }
+  if (!writers_ && mapped_writes_ != MappedWrites::kShowInTimes &&
       find_mapped_writes(descriptor()) == MappedWrites::kFound)
     fail(
         Fault::kBadInput,

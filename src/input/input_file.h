@@ -44,8 +44,10 @@ class InputFile {
   }
   // After `check_unchanged`: whether it is an object that was read whole, and had no checksum to compare.
   bool is_unchecked() const { return object_ && object_->reader.is_unchecked(); }
-  // Then only a second read shows a change.
+  // Then its times do not show every change.
   bool may_change_unseen() const { return mapped_writes_ == MappedWrites::kUnknown; }
+  // Nor does `check_unchanged`, while it is open.
+  bool needs_second_read() const { return may_change_unseen() && !writers_; }
   void trust_times() { mapped_writes_ = MappedWrites::kShowInTimes; }  // for a reader that checks its bytes
 
   // Reads exactly `size` bytes. A caller that will read on from there says how far, to save requests.
@@ -61,6 +63,7 @@ class InputFile {
   File file_;
   std::optional<FileState> state_;
   MappedWrites mapped_writes_ = MappedWrites::kShowInTimes;
+  std::shared_ptr<WriterWatch> writers_;
   std::unique_ptr<Object> object_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
@@ -72,6 +74,22 @@ MappedWrites find_mapped_writes(int descriptor) {
   struct stat status{};
   return ::fstat(descriptor, &status) == 0 && is_mapped_for_writing(status) ? MappedWrites::kFound
                                                                             : none_seen;
+}
+
+std::shared_ptr<WriterWatch> WriterWatch::start(int descriptor) {
+  const auto watch = std::make_shared<WriterWatch>();
+  const std::string path = fmt::format("/proc/self/fd/{}", descriptor);
+  watch->events_ = File(::inotify_init1(IN_CLOEXEC), path);
+  const bool is_set = ::inotify_add_watch(watch->events_.descriptor(), path.c_str(), IN_CLOSE_WRITE) >= 0;
+  return is_set && !watch->has_seen_writer(descriptor) ? watch : nullptr;
+}
+
+// The lease comes first, since the kernel queues the event before it lets a writer go.
+bool WriterWatch::has_seen_writer(int descriptor) {
+  const std::lock_guard lock(mutex_);
+  int event_bytes = 0;
+  return !has_no_writer(descriptor) || ::ioctl(events_.descriptor(), FIONREAD, &event_bytes) != 0 ||
+         event_bytes > 0;
 }
 
 }  // namespace prefixsort

@@ -1,6 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "base/file.h"
 
 // A write through a memory mapping sets no time on tmpfs, and none on NFS until it is flushed.
 namespace prefixsort {
@@ -13,5 +17,19 @@ enum class MappedWrites : uint8_t {
 };
 
 MappedWrites find_mapped_writes(int descriptor);
+
+// Proves that nobody has had a file open for writing, and so that nobody has mapped it. A writer that is
+// still there prevents a lease, and one that has gone has left an event with inotify.
+class WriterWatch {
+ public:
+  // Null if the file has a writer now, or the kernel grants no lease or watch.
+  static std::shared_ptr<WriterWatch> start(int descriptor);
+
+  bool has_seen_writer(int descriptor);
+
+ private:
+  File events_;
+  std::mutex mutex_;  // duplicates of a descriptor share one lease
+};
 
 }  // namespace prefixsort

@@ -81,6 +81,24 @@ TEST_F(OneStateTest, WritesThroughAMappingOnTmpfsAreRefused) {
   ::munmap(mapped, 1);
 }
 
+TEST_F(OneStateTest, ALargeFileOnTmpfsIsWatchedInsteadOfReadTwice) {
+  const Path path = fmt::format("/dev/shm/prefixsort-test-{}", ::getpid());
+  File::create(path).write_at(16 << 20, "\n");
+  InputFile file = File::open(path);
+  fs::remove(path);
+  file.fix_state();
+  if (!file.may_change_unseen() || file.needs_second_read()) GTEST_SKIP() << "no tmpfs, lease or watch";
+  const InputFile twin = file.duplicate();
+  twin.check_unchanged();
+
+  const Path link = fmt::format("/proc/self/fd/{}", file.descriptor());
+  void* const mapped =
+      ::mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, File::open_for_writing(link).descriptor(), 0);
+  expect_refusal("opened for writing", [&] { twin.check_unchanged(); });
+  ::munmap(mapped, 1);
+  expect_refusal("opened for writing", [&] { twin.check_unchanged(); });
+}
+
 TEST_F(OneStateTest, AFileIsListedOnceUnderAllItsNames) {
   fs::create_hard_link(write("day/a", "a\n"), folder_ / "day/b");
   write("day/copy", "a\n");
