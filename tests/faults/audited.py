@@ -7,6 +7,7 @@ from .client import Client
 from .faults import (
     HOLD_UPS,
     Fault,
+    cut_off,
     cut_pair,
     fill_disk,
     kill_node,
@@ -62,8 +63,7 @@ class Audit:
         # What a cancelled job had written may still be queued at a link.
         await_true(self.is_quiet, "the links to empty", 0)
         arrived, left, connections = self.wire.totals()
-        upkeep = UPKEEP_BYTES_PER_S * len(self.bed.nodes) * (time.monotonic() - self.begun)
-        least = arrived - upkeep - HANDSHAKE_BYTES * connections - (may_lack if report["unknown"] else 0)
+        least = self.least(arrived, connections) - (may_lack if report["unknown"] else 0)
         broken = max(0, connections - self.usual_connections())
         told = f"{job_bytes(report)} bytes, unknown {report['unknown']}; {arrived} arrived and {left} left"
         told += f"; by counter: {report['bytes']}"
@@ -72,6 +72,10 @@ class Audit:
         for machine in self.bed.machines:
             self.bed.network.cap(machine, LINK_MBIT)
         return report
+
+    def least(self, arrived: int, connections: int) -> float:
+        upkeep = UPKEEP_BYTES_PER_S * len(self.bed.nodes) * (time.monotonic() - self.begun)
+        return arrived - upkeep - HANDSHAKE_BYTES * connections
 
     def is_quiet(self) -> bool:
         before = self.wire.totals()[0]
@@ -95,6 +99,25 @@ def cancelled(bed: Testbed, client: Client) -> None:
     client.job("cancel", job)
     report = audit.close(job)
     expect(report["crash_free"] and not report["unknown"], "a cancelled job blames a node")
+
+
+def during_a_repair(bed: Testbed, client: Client) -> None:
+    """A node is cut off after the commit. A report must have all that arrived before it was asked for."""
+    audit = Audit(bed, client)
+    job = audit.start_job("shared", 0)
+    audit.close(job)
+    for machine in bed.machines:
+        bed.network.cap(machine, THIN_MBIT // 4)
+    at_commit = audit.wire.totals()[0]
+    with strike(bed, cut_off, follower(bed), Random(1)):
+        await_true(lambda: audit.wire.totals()[0] > at_commit + KEYS[2] // 20, "the repair", 0.02)
+        arrived, _, connections = audit.wire.totals()
+        least = audit.least(arrived, connections)
+        report = client.job("report", job)["json"]
+        expect(job_bytes(report) >= least, f"the report has {job_bytes(report)} of {least} bytes")
+    for machine in bed.machines:
+        bed.network.cap(machine, LINK_MBIT)
+    client.await_everyone()
 
 
 def later_night(change: str, fault: Fault | None) -> Scenario:
@@ -177,6 +200,7 @@ CASES |= {
     for fault in HOLD_UPS
     for at_leader, kind in ((False, "shared"), (True, "local"))
 }
+CASES["audit_during_a_repair"] = during_a_repair
 CASES["audit_cut_pair"] = held_up(cut_pair, 25, "local")
 CASES |= {
     "audit_cut_third_follower": cut_from_a_third(False),

@@ -86,8 +86,10 @@ void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
   const auto wait = [=, this] {
     watchers_.push_back({request, call, context_.host.steady_ms() + request.wait_ms()});
   };
-  if (request.report() && !request.mirrored() && request.wait_ms() == 0 &&
-      now.mirror_state() == pb::MIRROR_STATE_RUNNING) {
+  const bool is_copying = now.mirror_state() == pb::MIRROR_STATE_RUNNING ||
+                          (now.record().state() == pb::JOB_COMMITTED && !is_running(request.job()) &&
+                           tables_.has_uncounted_copies(request.job()));
+  if (request.report() && !request.mirrored() && request.wait_ms() == 0 && is_copying) {
     tables_.recount(request.job(), false, wait);
   } else {
     wait();

@@ -53,6 +53,8 @@ class TableManager {
   void recount(uint64_t job, bool mirrored, NodeRegistry::Done done);
   // Whether checks, deletions or counts are under way whose bytes the job's report has yet to get.
   bool is_tidying(uint64_t job) const;
+  // Whether a repair or move has been ordered since the last count.
+  bool has_uncounted_copies(uint64_t job) const { return kept_.contains(job) && kept_.at(job).recount_due; }
 
  private:
   struct Kept {
