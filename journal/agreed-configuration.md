@@ -86,7 +86,18 @@ The case demanded that 16 MB of takedowns fit 64 MiB, which no check can bring a
 beside its claim, and runs it in a further round. The next command first finishes any accepted bundle that it finds, since a node that is away may run it (`accepted-change-is-forgotten`).
 The first version kept an accepted bundle for as long as it outranked the running one. `second-upgrade-revives-old-token` caught that: release 0.6.0 confirms nothing, so an old accepted bundle outranked its rotation. It now needs the higher revision.
 
+## Moving keepers
+
+A change of keepers needed most of the old ones only. A rack edit can move four of six, and even one of three or five leaves two majorities that share no node.
+In `old-keepers-outvote-new` such a command is cut short, each side confirms a new token, and one was lost.
+
+| Option | Verdict |
+|---|---|
+| Move one keeper at a time | Not enough for an odd number, where it takes an addition and a removal. An interrupted command would leave keepers that nobody chose |
+| Only finishing an accepted bundle needs the new keepers too | Old keepers that have only accepted it would go on renewing each other's leases on ended tokens |
+| **The bundle names the former keepers, and the next revision needs most of both** | Raft's joint consensus. The command makes that revision at once, and only where majorities can miss each other |
+
 ## What is left
 
-An `add` without a quorum is run by the nodes that answer, and gives way to any agreed change. Nothing checks the `--memory` of a new `cluster init` against a backup that is restored under it.
-A change of keepers needs most of the old ones only. Old and new majorities overlap if one keeper changes, but an edit of the racks can move several.
+An `add` without a quorum is run by the nodes that answer, and gives way to any agreed change.
+A backup that is restored under too little `--memory` only draws a warning from `cluster status`. To refuse service would also refuse the `rm` that mends it.

@@ -36,7 +36,8 @@ To show the new state at once would let a node that is still to be recalled go b
 That is stricter than an election. The price is that after most keepers restart, reads need one election. A keeper that has just started has forgotten whom it noted, so for one lease it names every node.
 
 **Clocks.** No two need agree on the time. Their rates must be within 3%, and the boot clock must count every pause, as it does for a stopped process or a suspended machine. A hypervisor that freezes the guest's clock breaks that,
-and such a node may answer from an old view for up to 2 s after it resumes. With three or five keepers, none may be restored with its memory within a lease of a poll that it answered.
+and such a node may answer from an old view for up to 2 s after it resumes. Asking the wall clock too would not close that: it is frozen with the others, and is set only later, while the requests that waited are answered at once. Only a round trip for each look-up would.
+With three or five keepers, none may be restored with its memory within a lease of a poll that it answered.
 
 ## With no leader
 
@@ -70,7 +71,7 @@ trust in a keeper that has just started, and vouching for an unsettled write. It
 Seed 379 found a stand-in that showed a write which the next term had gone on without. Real keepers would have refused, since their configs name the term, but the rule now checks the term itself. 3,000 seeds pass.
 
 The `leased_*` cases of the fault harness record look-ups on every node of a real cluster, and hold each against all changes and reads that ended before it began. One caught the stall in the table above.
-Another failed by its own fault: on three machines it cut a second one off before the first had caught up, which is a documented limit. It now waits for that.
+Another failed by its own fault: on three machines it cut a second one off before the first had caught up, which is a documented limit. A wait for that was added, and taken out again, since it eased all the other cases too.
 
 ## Left
 

@@ -314,6 +314,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](report-counts-unsent-bytes.md)
 - [A leader that died after the verdict left a report without counts](report-lacks-the-last-count.md)
+- [A report missed a repair that was under way](report-misses-a-repair.md)
 - [A report missed the last bytes of a lost race](report-misses-a-lost-race.md)
 - [A report misses the answers to checks of copies](report-misses-the-answers-to-checks.md)
 - [A finished report shrank when the leader restarted](report-shrinks-after-leader-change.md)
