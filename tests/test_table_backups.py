@@ -116,7 +116,7 @@ def last_report(cluster, table):
 def test_another_cluster_gives_the_same_answers_and_builds_on_them(story):
     story.night()
     story.back_up()
-    assert story.restore() == story.text()
+    assert story.restore() == (backed_up := story.text())
     original, restored = (last_report(site, story.name) for site in (story.first, story.second))
     for field in ("keys", "distinguishing_prefix_sum"):
         assert restored[field] == original[field]
@@ -132,6 +132,7 @@ def test_another_cluster_gives_the_same_answers_and_builds_on_them(story):
     assert last_report(story.second, story.name)["changed"] == {"added": 500, "removed": 0}
     story.night("append")
     assert story.second.run("cat", story.name).stdout == story.text()
+    assert story.restore("--discard-appended") == backed_up
 
 
 @on_s3

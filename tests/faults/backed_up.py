@@ -21,12 +21,15 @@ TABLE, FOLLOWER = "archive", "follower"
 
 
 class Bystander(Client):
-    """A seed ends by listing every table's versions, but the checker's model has neither of these two."""
+    """A seed's ending lists and removes all tables, but the checker's model has neither of these two."""
 
     def versions(self, table: str) -> list[int]:
         if table not in (TABLE, FOLLOWER):
             return super().versions(table)
         return [one["version"] for one in self.run("aside", "versions", table, "--json")["json"]["versions"]]
+
+    def rm(self, table: str) -> Event:
+        return self.run("aside", "rm", table) if table in (TABLE, FOLLOWER) else super().rm(table)
 
 
 class Archivist:
