@@ -72,6 +72,7 @@ Seed 379 found a stand-in that showed a write which the next term had gone on wi
 
 The `leased_*` cases of the fault harness record look-ups on every node of a real cluster, and hold each against all changes and reads that ended before it began. One caught the stall in the table above.
 Another failed by its own fault: on three machines it cut a second one off before the first had caught up, which is a documented limit. A wait for that was added, and taken out again, since it eased all the other cases too.
+Without it that case failed one run of two, where the second cut came 1.5 s after the first had healed. By the code, the two that stayed were then still on record as the only quorum, and only both can end that.
 
 ## Left
 

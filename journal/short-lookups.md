@@ -57,6 +57,18 @@ Those took the link's rate from the long window, which on a fast link would need
 
 The medians show that the queues are gone. The tails vary too much on this machine to show the target of 25 ms, and the worst run is unexplained. In the one run that was traced, 99 of 107 waits over 25 ms were in its first 0.2 s, while it connected.
 
+On a quiet machine with 32 AMD EPYC cores, the target is met. There 16 nodes sorted and mirrored 3 GB of `gen urls` (`--nodes 16 --mbit 100 --night DIR --nights 1`), so each night's time alone is of one run.
+Each load's first seconds have no night. At most 108 waits of a run passed 25 ms, most of them while the client connected or as the first night began.
+
+| Every run | Median, ms | 99th percentile | Longest | Night |
+|---|---|---|---|---|
+| All up | 0.8 to 0.9 | 9.8, 10.2, 13.7 | 121 to 301 | 0.95, 0.99, 1.07 |
+| One node paused | 0.7, 0.9 | 12.6, 12.7 | 128 | 1.02, 1.07 |
+| A flood of 19,600 a second, of which 2% were refused | 0.9 | 387 | 2,544 | 1.73 |
+| No night; the leader is paused | 0.7 | 8.2 | 183 | |
+
+With those 16 nodes, TLS and shaped links, a look-up cost 274 µs by `/keys` and 283 by `/cdx`, in one run of 3 s each.
+
 ## Cores and disks
 
 Look-ups run at a higher priority than jobs, so a flood made a night of 0.7.0 take 4.6 and 4.8 times as long. A thread cannot raise its priority again, so look-ups are paced instead, by their own CPU time, while a job has work and no core is idle.

@@ -260,8 +260,7 @@ def job_too_large_for_the_disks(bed: Testbed, client: Client) -> None:
     expect_table(client, "u", client.submit("u", small, "upload")["job"])
 
 
-@scenario
-def rm_works_on_full_disks(bed: Testbed, client: Client, idle_s: float = 0) -> None:
+def remove_on_full_disks(bed: Testbed, client: Client, idle_s: float) -> None:
     """All nodes and etcd members share one real file system, which another program keeps full."""
     bed.kill(bed.nodes)
     disks = bed.root / "disks"
@@ -301,8 +300,13 @@ def rm_works_on_full_disks(bed: Testbed, client: Client, idle_s: float = 0) -> N
 
 
 @scenario
+def rm_works_on_full_disks(bed: Testbed, client: Client) -> None:
+    remove_on_full_disks(bed, client, idle_s=0)
+
+
+@scenario
 def rm_works_on_full_disks_once_etcd_has_its_reserve(bed: Testbed, client: Client) -> None:
-    rm_works_on_full_disks(bed, client, idle_s=10)
+    remove_on_full_disks(bed, client, idle_s=10)
 
 
 @scenario
