@@ -22,7 +22,7 @@ def follow(section, hosts, backups):
     assert "tar" in script
     for machine in MACHINES:
         own = script.replace("etcd-*", f"etcd-m{machine}").replace("n0", f"n{machine}")
-        own = own.replace("/var/lib/prefixsort", str(hosts.folder / "data")).replace("/backup", str(backups))
+        own = own.replace("/backup", str(backups)).replace("/var/lib/prefixsort", str(hosts.folder / "data"))
         subprocess.run(["sh", "-ec", own], check=True)
 
 
@@ -43,7 +43,7 @@ def test_a_backup_restores_every_table_version_dataset_and_takedown(make_hosts, 
     hosts.run("takedown", "add", "t", "--prefix", "org,host3)")
     stop(hosts)
     (backups := tmp_path / "backups").mkdir()
-    follow("Back up", hosts, backups)
+    follow("Back up a whole cluster", hosts, backups)
 
     hosts.start(*MACHINES)
     hosts.run("submit", "later", "-", stdin=b"x\n")
@@ -57,7 +57,7 @@ def test_a_backup_restores_every_table_version_dataset_and_takedown(make_hosts, 
         hosts.start(*MACHINES)  # new hosts may have been tried out
         hosts.await_healthy()
         stop(hosts)
-        follow("Restore", hosts, backups)
+        follow("Restore a whole cluster", hosts, backups)
         hosts.start(*MACHINES)
         hosts.await_healthy()
 
@@ -82,10 +82,10 @@ def test_status_says_if_new_hosts_have_too_little_memory_for_a_backup(make_hosts
     hosts.run("takedown", "add", "t", "--keys", tmp_path / "hidden")
     assert b"memory_bytes" not in hosts.run("cluster", "status").stderr
     stop(hosts)
-    follow("Back up", hosts, tmp_path)
+    follow("Back up a whole cluster", hosts, tmp_path)
     (tmp_path / "new" / "data").mkdir(parents=True)
     with Hosts(tmp_path / "new", len(MACHINES), memory="64M") as hosts:
-        follow("Restore", hosts, tmp_path)
+        follow("Restore a whole cluster", hosts, tmp_path)
         hosts.start(*MACHINES)
         hosts.await_healthy()
         assert b"need a memory_bytes of at least" in hosts.run("cluster", "status").stderr

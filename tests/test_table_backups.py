@@ -272,6 +272,15 @@ def test_a_chain_that_is_worn_out_starts_anew(story):
 
 
 @on_s3
+def test_a_server_need_not_have_conditional_writes(story):
+    story.proxy.meddle = lambda request: (501, {}, b"") if "If-None-Match" in request.headers else None
+    for _ in range(2):
+        story.night()
+        story.back_up("--keep", 1)
+    assert story.restore() == story.text()
+
+
+@on_s3
 @pytest.mark.parametrize("rivals", [1, 2])
 def test_a_backup_that_is_overtaken_starts_again_and_spoils_none(story, rivals):
     story.back_up()
@@ -318,6 +327,26 @@ def test_a_backup_that_was_killed_is_unseen_and_the_same_command_finishes_it(sto
     story.back_up()
     assert receipts() and not set(receipts()) & set(finished)
     assert story.restore() == story.text()
+
+
+@on_s3
+def test_a_restore_outlives_its_client_and_its_leader(story):
+    story.back_up()
+    released, leader = threading.Event(), story.second.leader()
+
+    def stall(request):
+        if request.path.endswith(piece):
+            released.wait(25)
+
+    piece = max(name for name in story.files() if name.startswith("files/"))
+    story.proxy.meddle = stall
+    job = story.second.run("restore", story.name, story.place, "--detach").stdout.decode().strip()
+    wait_until(lambda: list(story.second.folder.glob(f"n*/data/{job}/segment-*")), "a segment")
+    story.second.restart(leader)
+    assert "no table" in story.refusal("cat", story.name)
+    released.set()
+    story.second.run("job", "wait", job)
+    assert story.second.run("cat", story.name).stdout == story.text()
 
 
 def test_a_restore_mends_a_table_whose_copies_have_rotted(story):
