@@ -13,14 +13,14 @@ uint64_t removed_keys(Layers stack, size_t at) {
 }
 uint64_t changed_keys(Layers stack, size_t at) { return stack[at].own_keys + removed_keys(stack, at); }
 
-// The lowest delta that is *ripe* for flattening, or the stack's size. Up to it, so large a part of the base
-// has changed.
-size_t first_ripe(Layers stack, uint64_t part = 8) {
+// The lowest delta that is *ripe* for flattening, or the stack's size. Up to it, a third of the base has been
+// added or an eighth removed, so many times over. Added keys take little more room in deltas than in a base.
+size_t first_ripe(Layers stack, uint64_t times = 1) {
   uint64_t changed = 0;
   for (size_t at = 1; at < stack.size(); ++at) {
-    changed += changed_keys(stack, at);
+    changed += (3 * stack[at].own_keys) + (8 * removed_keys(stack, at));
     const bool rests_on_old = at > 1 && std::ranges::any_of(stack.first(at), &LayerFigures::is_old);
-    if (part * changed > stack[0].keys || rests_on_old) return at;
+    if (changed > times * stack[0].keys || rests_on_old) return at;
   }
   return stack.size();
 }
@@ -94,7 +94,7 @@ std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
            std::ranges::none_of(stacks, [&](Layers other) { return holds_up(other, stack.first(end + 1)); }))
       ++end;
     const size_t flattened = end > ripe ? end : 0;
-    if (flattened > 0) add({stack[end - 1].key, true, first_ripe(stack, 4) < end});
+    if (flattened > 0) add({stack[end - 1].key, true, first_ripe(stack, 2) < end});
     for (const Tier& tier : tiers_of(stack, false)) {
       if (tier.end - tier.begin > 1 && tier.end > flattened)
         add({stack[tier.end - 1].key, false, stack.size() > kUsualLayers});

@@ -90,11 +90,11 @@ TEST(Compaction, AYearOfNightsWritesLittleAndKeepsOneBase) {
       range.add(night, range.keys(night) * 3 / 1000);
       if (range.kept.size() > keep) range.kept.pop_front();
       range.compact();
-      ASSERT_LE(range.stack(night + 1).size() - 1, keep == 30 ? 7 : 4);
-      ASSERT_LE(range.stored_keys(), range.keys(night + 1) * (keep == 30 ? 150 : 112) / 100);
+      ASSERT_LE(range.stack(night + 1).size() - 1, keep == 30 ? 8 : 5);
+      ASSERT_LE(range.stored_keys(), range.keys(night + 1) * (keep == 30 ? 150 : 120) / 100);
     }
-    EXPECT_LE(range.written_keys, 15 * (range.keys(365) - kKeys));
-    EXPECT_GT(range.stack(365)[0].keys, range.keys(365) * 3 / 4);
+    EXPECT_LE(range.written_keys, 11 * (range.keys(365) - kKeys));
+    EXPECT_GT(range.stack(365)[0].keys, range.keys(365) * 2 / 3);
   }
 }
 
@@ -109,13 +109,13 @@ TEST(Compaction, TinyCommitsLeaveFewLayers) {
 
 TEST(Compaction, ABaseStaysWhileAnyVersionReadsIt) {
   CompactedRange range(10'000);
-  range.add(0, 2000);
+  range.add(0, 4000);
   range.compact();
   EXPECT_EQ(range.stack(1).size(), 2);
-  range.add(0, 3000);  // after a rollback
+  range.add(0, 5000);  // after a rollback
   range.kept = {1, 2};
   range.compact();
-  EXPECT_EQ(range.stored_keys(), 15'000);
+  EXPECT_EQ(range.stored_keys(), 19'000);
   range.kept = {2};
   range.compact();
   EXPECT_EQ(range.stack(2).size(), 1);

@@ -175,12 +175,12 @@ void StoredBlockCursor::open_page() {
 
 bool StoredBlockCursor::seek_key(std::string_view key) {
   constexpr size_t kNearBlocks = 16;
-  constexpr uint64_t kNearBytes = 8 << 10;  // which cost less to read than a call does
+  constexpr uint64_t kNearBytes = 4 << 10;  // which cost less to read than a call does
   if (index_->head().blocks == 0) return false;
   if (const uint64_t offset = block_.offset; block_.keys > 0 && page_->walk_to(key, block_, kNearBlocks)) {
     const uint64_t step = block_.offset - offset;
-    scanned_bytes_ =
-        step <= kNearBytes ? std::min(scanned_bytes_ + block_.bytes, kMostAheadBytes) : scanned_bytes_ / 8;
+    const uint64_t doubled_bytes = std::clamp<uint64_t>(2 * scanned_bytes_, 16, kMostAheadBytes);
+    if (step > 0) scanned_bytes_ = step <= kNearBytes ? doubled_bytes : scanned_bytes_ / 4;
     return true;
   }
   index_->top().find(key, top_);
