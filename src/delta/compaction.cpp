@@ -45,6 +45,8 @@ std::vector<Tier> tiers_of(Layers stack, bool at_any_size) {
       const Tier& lower = tiers.back();
       if (lower.end - 1 == ripe || stack[lower.begin].is_old || stack[at].is_old) break;
       if (!at_any_size && lower.changed > (kRatio * tier.changed) + kFewKeys) break;
+      // Older versions keep what is merged, so a large merge would take that much more disk.
+      if (!at_any_size && lower.changed + tier.changed > (stack[at].keys / 9) + (kFewKeys * kFewKeys)) break;
       tier = {lower.begin, tier.end, lower.changed + tier.changed};
     }
     tiers.push_back(tier);

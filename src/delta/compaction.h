@@ -12,7 +12,7 @@
 //   flatten   base < 40 < 16       becomes   base' < 16
 //
 // An older version keeps the layers that it rests on, so the stacks of a range's versions form a tree. With
-// nights of 0.3%, a key is written about five times in deltas and four in bases, and a stack has one to five
+// nights of 0.3%, a key is written about five times in deltas and four in bases, and a stack has one to six
 // deltas. See journal/tiers-of-deltas.md.
 namespace prefixsort {
 

@@ -209,6 +209,16 @@ pb::Plan plan_joined(const Night& night, const std::vector<Drift>& drifts, Clust
   }
 }
 
+// A tiny merge, such as an append, pays for each range that it touches. So it leaves them as large as a
+// repair or a rewrite can bear.
+uint64_t wanted_tonight(const Night& night, uint64_t total_bytes, ClusterShape cluster) {
+  constexpr uint64_t kLargeRangeBytes = 512 << 20;
+  const uint64_t input_bytes = night.source_set.front_coded_bytes;
+  const bool is_tiny = only_adds(night) && input_bytes < std::min(total_bytes / 64, cluster.nodes << 18);
+  return std::min({wanted_ranges(total_bytes, cluster.nodes, cluster), night.most_ranges,
+                   is_tiny ? std::max(4 * cluster.nodes, total_bytes / kLargeRangeBytes) : UINT64_MAX});
+}
+
 double ratio(uint64_t one, uint64_t other) {
   return static_cast<double>(one) / static_cast<double>(std::max<uint64_t>(1, other));
 }
@@ -296,8 +306,7 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
   Drift all;
   for (const Drift& drift : drifts) all = {.added = all.added + drift.added, .size = all.size + drift.size};
   const double total_bytes = 1 + all.size;
-  const uint64_t wanted =
-      std::min(wanted_ranges(static_cast<uint64_t>(total_bytes), cluster.nodes, cluster), night.most_ranges);
+  const uint64_t wanted = wanted_tonight(night, static_cast<uint64_t>(total_bytes), cluster);
   const uint64_t most_bytes = bytes_for_ranges(night.source_set, cluster, sizing);
 
   // Coarser and coarser, until nothing is split.

@@ -77,6 +77,17 @@ TEST_F(UpdatePlanTest, IfAllRangesAreTooLargeANightSplitsAsManyAsItsSizeWarrants
   EXPECT_EQ(std::ranges::count_if(pieces, [](const auto& range) { return range.second > 1; }), 3);
 }
 
+TEST_F(UpdatePlanTest, ATinyMergeLetsRangesGrowLarger) {
+  extends_base = true;
+  base_credits.assign(kRanges, kRangeBytes);
+  held[7] = 4 * kSamples;
+  std::ranges::fill(samples, 10);
+  EXPECT_GT(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
+  std::ranges::fill(samples, 0);
+  samples[7] = 10;
+  EXPECT_EQ(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
+}
+
 TEST_F(UpdatePlanTest, MostlyNewKeysStartFromScratch) { EXPECT_FALSE(plan(0.6)); }
 
 TEST_F(UpdatePlanTest, NewKeysThatOutweighTheBoundStartFromScratch) {

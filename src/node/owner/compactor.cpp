@@ -117,8 +117,8 @@ void merge_layers(Store& store, const FileKey& top, bool at_any_size, MergedDelt
 
 void merge_with_small_layers(Store& store, Member& delta) {
   constexpr uint64_t kMostTextBytes = 256 << 10;  // about a millisecond's work
-  constexpr uint64_t kTinyBytes = 4 << 10;        // larger ones come too seldom to delay a commit for
-  if (delta.bytes.size() > kTinyBytes / (delta.model->empty() ? 1 : 2)) return;
+  constexpr uint64_t kTinyBytes = 16 << 10;       // larger ones come too seldom to delay a commit for
+  if (delta.bytes.size() > kTinyBytes / (delta.model->empty() ? 1 : 8)) return;
   delta.drop_model();
   attempt([&] {
     const KeyFile top(medium_in(delta.bytes));
@@ -147,8 +147,10 @@ void limit_layers(NodeContext& node, const pb::FileName& name) {
   };
   attempt([&] {
     if (name.kind() != pb::KIND_SEGMENT || fits() || node.store.info(name).segment().change().none()) return;
+    // A large range takes seconds to flatten, so a node that has the memory lets a commit go beside that.
+    static std::mutex beside;
     ++commits_waiting;
-    const std::lock_guard turn(one_at_a_time);
+    const std::lock_guard turn(node.limits.lets_ranges_wait ? beside : one_at_a_time);
     --commits_waiting;
     merge_layers(node.store, key, false);
     if (!fits()) merge_layers(node.store, key, true);
