@@ -35,6 +35,9 @@ So a node keeps any page that it gets twice. A cache of answers would not do: a 
 **Under appends** each version opened its whole stack of layers anew, and pins of 30 s kept 24,000 files. With shared layers and short pins there were 4,000, and a look-up just after the appends took 162 µs in place of 220.
 That is still 1.6 times a fresh table's, since each layer costs a search.
 
+**Tables far larger than `--memory`**, in single runs on three nodes of 64 MiB: `/keys` took 135 µs on 1.5 GB and 183 on 4 GB while the files were cached, and 295 on 1.5 GB with even traffic and the cache dropped all the time.
+In such a run, 9% of the CPU unwinds the exception that ends a read which would wait. Skipping that first try while it mostly fails was not built.
+
 ## Links
 
 Queues in hosts and switches are first in, first out, so the only way ahead of a job is to keep them short. While a node serves over five look-ups a second, it has only 2 ms of its link under way, in three pieces to different peers.
@@ -67,7 +70,7 @@ Each load's first seconds have no night. At most 108 waits of a run passed 25 ms
 | A flood of 19,600 a second, of which 2% were refused | 0.9 | 387 | 2,544 | 1.73 |
 | No night; the leader is paused | 0.7 | 8.2 | 183 | |
 
-With those 16 nodes, TLS and shaped links, a look-up cost 274 µs by `/keys` and 283 by `/cdx`, in one run of 3 s each.
+With those 16 nodes, TLS and shaped links, a look-up cost 274 µs by `/keys` and 283 by `/cdx`, in one run of 3 s each. That includes the clients' handshakes. On the busy machine those cost milliseconds each, since its OpenSSL is set to prefer P-384. That is its operator's choice, and the server follows it.
 
 ## Cores and disks
 
