@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import time
+from collections.abc import Iterator
 from random import Random
 
 from .client import Client
@@ -10,12 +11,14 @@ from .faults import Fault, cut_off, fill_disk, kill_node, pause_node, power_loss
 from .inputs import Recipe, make_keys
 from .nemesis import caught_at
 from .record import PROGRESS_LIMIT_S, await_true
-from .scenarios import Scenario, expect, expect_table, follower, held
+from .scenarios import Scenario, await_phase, expect, expect_table, follower, held
 from .seeded import lose_power_and_machine
-from .testbed import Testbed
+from .testbed import Node, Testbed
 
 # A node sorts less than this in one pass.
 NODE_BYTES = 20 << 20
+# Half of this proves enough of D for a plan.
+PROVEN_NODE_BYTES = 48 << 20
 # It is in every key file's footer, so a node that cannot write it keeps its source open.
 MAGIC = "PSKF"
 
@@ -59,6 +62,42 @@ def lost_while_reading(bed: Testbed, client: Client) -> None:
         bed.kill([origin])
     expect(client.job("wait", job)["code"] == 0, "the job did not commit")
     expect_table(client, "t", job)
+
+
+@contextlib.contextmanager
+def half_read(bed: Testbed, client: Client, origin: Node, kind: str) -> Iterator[str]:
+    """Gives a job whose ranges are under way, while the origin is held in the last file."""
+    make_keys(recipe := ("page", 1, PROVEN_NODE_BYTES * (1 if kind == "local" else len(bed.nodes))))
+    with held([origin], f"read {client.folder_of(recipe)}/{origin.name}.1"):
+        options = ("--detach", "--nodes", origin.name) if kind == "local" else ("--detach",)
+        job = client.submit("t", recipe, kind, *options, holders=[origin], changes=("appended",))["job"]
+        await_true(origin.disk.sprung, "the last file to be read")
+        await_phase(client, job, "exchanging")
+        yield job
+
+
+def struck_while_reading(fault: Fault, aims_at_leader: bool, kind: str) -> Scenario:
+    def play(bed: Testbed, client: Client) -> None:
+        origin = follower(bed) if kind == "local" else bed.nodes[-1]
+        victim = bed.leader() if aims_at_leader else origin
+        with half_read(bed, client, origin, kind) as job, strike(bed, fault, victim, Random(1)):
+            time.sleep(6)
+        bed.start(bed.nodes)
+        expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+        client.job("report", job)
+        expect_table(client, "t", job)
+
+    return play
+
+
+def changed_while_reading(bed: Testbed, client: Client) -> None:
+    origin = follower(bed)
+    with half_read(bed, client, origin, "local") as job, recorded(bed, "edit", [origin.machine]):
+        with (bed.inputs / "1" / f"{origin.name}.0").open("r+b") as file:
+            file.write(b"org")
+    client.must_succeed = False
+    verdict = client.job("wait", job)
+    expect(f"{file.name} changed" in verdict["errors"], f"the job said: {verdict['errors']}")
 
 
 def restarts_between_stages(bed: Testbed, client: Client) -> None:
@@ -118,3 +157,9 @@ CASES = {
 }
 CASES |= {"overlapped_stages": restarts_between_stages, "overlapped_reading": lost_while_reading}
 CASES["overlapped_mapped_write"] = mapped_write_between_stages
+CASES |= {
+    f"half_read_{victim}_{kind}_{fault.__name__}": struck_while_reading(fault, victim == "leader", kind)
+    for victim, kind in (("leader", "local"), ("origin", "local"), ("origin", "shared"))
+    for fault in (kill_node, pause_node, cut_off)
+}
+CASES["half_read_changed"] = changed_while_reading
