@@ -108,9 +108,9 @@ def test_the_read_only_token_allows_only_gets_and_not_of_takedowns(api, shared_c
     job = api.get("/v1/tables/http")["job"]
     for path, operations in SPECIFICATION["paths"].items():
         target = path.format(table="http", job=job, part=0, takedown=1, name="x")
-        target += "?url=example.org" * path.endswith("/cdx")
+        target += "?url=example.org" * path.endswith("/cdx") + "?from=1" * path.endswith("/changes")
         for method in set(operations) - {"parameters"}:
-            allowed = method == "get" and "takedowns" not in path and "tokens" not in path
+            allowed = method == "get" and not any(word in path for word in ("takedowns", "tokens", "backups"))
             api.call(method.upper(), target, None, reader, 200 if allowed else 403)
     assert api.get("/v1/tables/http/keys", headers=reader) == as_lines(KEYS)
 

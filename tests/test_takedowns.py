@@ -156,9 +156,10 @@ def test_no_route_tells_the_read_only_token_what_was_taken_down(nodes, name, tmp
         jobs.append(job_of(done))
     paths = ["/", *(path for path, operations in SPECIFICATION["paths"].items() if "get" in operations)]
     for target in {path.format(table=name, job=job, part=0) for path in paths for job in jobs}:
-        query = "?url=sealed.org/*" * target.endswith("/cdx")
+        query = "?url=sealed.org/*" * target.endswith("/cdx") + "?from=1" * target.endswith("/changes")
         response = api.open("GET", target + query)
-        assert response.status == (403 if target.endswith(("/takedowns", "/tokens")) else 200), target
+        is_barred = target.endswith(("/takedowns", "/tokens", "/backups"))
+        assert response.status == (403 if is_barred else 200), target
         assert b"sealed" not in bytes(response.headers) + response.read(), target
     assert api.open("HEAD", f"/v1/tables/{name}/takedowns").status == 403
 

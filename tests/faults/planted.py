@@ -40,7 +40,7 @@ BUGS = {
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
     "tail-of-another-line": ("exchange/packets.cpp", {"tails_->get(tail_++,": "tails_->get(tail_,"}),
-    "job-keeps-taken-down-keys": ("leader/jobs/job_queue.cpp", {"!takedowns.empty())": "false)"}),
+    "job-keeps-taken-down-keys": ("leader/jobs/job_intake.cpp", {"!takedowns.empty())": "false)"}),
     "lifted-keys-stay-out": ("leader/planning/base_files.cpp", {"return !std::": "return false && !std::"}),
     "any-request-is-the-same": ("leader/jobs/job_history.cpp", {"!why.empty())": "false)"}),
 }  # fmt: skip
