@@ -88,17 +88,11 @@ void ReplicaRepairer::enqueue(size_t item) {
   to_visit_.insert(state.node);
 }
 
-// Copies that meet at one partner leave another's link idle. A partner with the recovery file needs fewer
-// keys, which counts for more among few origins.
+// Copies that meet at one partner leave another's link idle.
 NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
-  constexpr size_t kFewSources = 8;
   return picker_->mirror_target(from, [&](NodeId node) -> double {
     if (index_ != nullptr && index_->shares_layers(from, name, node)) return 0;
-    const double load = 1 + incoming_[node];
-    if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return load;
-    const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
-    if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) > 0) return load;
-    return load + (count_sources(attempt) <= kFewSources ? 2.5 : 0.5);
+    return 1 + incoming_[node];
   });
 }
 
