@@ -28,9 +28,9 @@ class Slots {
             }};
   }
 
-  bool is_in_use() {
+  unsigned in_use() {
     const std::lock_guard lock(mutex_);
-    return free_ < count_;
+    return count_ - free_;
   }
 
  private:
