@@ -7,7 +7,6 @@
 #include <charconv>
 
 #include "base/error.h"
-#include "base/knob.h"
 
 namespace prefixsort {
 namespace {
@@ -102,7 +101,6 @@ void forgo_orderly_close(Socket& socket) {
 
 void tune_connection(Socket& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (KNOB(CUBIC, 0)) setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
   limit_silence(socket, kSilenceLimitMs);
   probe_path(socket, kIdleProbeGapMs);

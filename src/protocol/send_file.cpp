@@ -1,7 +1,6 @@
 #include "protocol/send_file.h"
 
 #include "format/record_file.h"
-#include "base/knob.h"
 
 namespace prefixsort {
 
@@ -17,7 +16,7 @@ OutgoingFile::~OutgoingFile() {
 // time hides a link's first burst.
 uint64_t OutgoingFile::window_bytes() const {
   const auto elapsed_ms = static_cast<uint64_t>(steady_ms() - started_ms_) + 10;
-  return std::clamp(8 * delivered_bytes_ / elapsed_ms, KNOB(PAGES, 2) * page_bytes_, 8 * page_bytes_);
+  return std::clamp(8 * delivered_bytes_ / elapsed_ms, 2 * page_bytes_, 8 * page_bytes_);
 }
 
 void OutgoingFile::append(std::string_view bytes) {
@@ -44,7 +43,6 @@ void OutgoingFile::append_file(const File& file) {
 }
 
 void OutgoingFile::append_key_file(const Medium& stored) {
-  limit_pages(KNOB(MP, 1000000));
   const RecordFile::Slot model = RecordFile(stored).model_slot();
   // First, so that the answer is back before the last page has gone.
   if (model.bytes > 0) send(size_ + model.offset, "", model.content_checksum);

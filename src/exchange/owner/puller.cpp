@@ -4,7 +4,6 @@
 #include "base/clock.h"
 #include "exchange/packets.h"
 #include "protocol/rpc.h"
-#include "base/knob.h"
 
 namespace prefixsort {
 namespace {
@@ -62,7 +61,6 @@ bool Puller::links_are_busy() {
 
 // Each node has its own order of origins, so that owners neither start at the same one nor travel in convoy.
 uint64_t Puller::place_of(NodeId origin) const {
-  if (KNOB(RING, 0)) return origin;
   return (checksum({}, (uint64_t{self_} << 32) | origin) << 32) | origin;
 }
 
@@ -116,35 +114,6 @@ void Puller::pump() {
 
 // Calls that pile up at one origin leave the links of the others idle, so those with the fewest go first.
 bool Puller::start_next(int64_t now_ms) {
-  if (KNOB(RING, 0)) {
-    static uint64_t turn = self_;
-    for (unsigned level = 0, next = 0; next != UINT_MAX; level = next) {
-      next = UINT_MAX;
-      for (const auto [from, to] : {std::pair(turn + 1, UINT64_MAX), std::pair(uint64_t{0}, turn + 1)}) {
-        for (uint64_t at = from;; ++at) {
-          uint64_t origin = UINT64_MAX;
-          for (Pull* pull : pulls_) {
-            const auto found = pull->queue_.lower_bound({at, 0});
-            if (found != pull->queue_.end() && pull->has_room() && !is_held(*pull, now_ms)) origin = std::min(origin, found->first.first);
-          }
-          if (origin >= to) break;
-          at = origin;
-          const Origin& state = origins_[origin];
-          if (state.due_ms > now_ms) continue;
-          if (state.prompt_calls > level) next = std::min(next, state.prompt_calls);
-          if (state.prompt_calls != level) continue;
-          for (Pull* pull : pulls_) {
-            if (!pull->has_room() || is_held(*pull, now_ms)) continue;
-            for (auto it = pull->queue_.lower_bound({at, 0}); it != pull->queue_.end() && it->first.first == at; ++it) {
-              if (state.is_late_for(it->second) && !state.detoured) continue;
-              if (start(*pull, it->first.second, static_cast<NodeId>(at), now_ms)) { turn = at; return true; }
-            }
-          }
-        }
-      }
-    }
-    return false;
-  }
   for (unsigned level = 0, next = 0; next != UINT_MAX; level = next) {
     next = UINT_MAX;
     for (Pull* pull : pulls_) {
@@ -172,7 +141,7 @@ bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) 
   pb::Request request;
   pb::SliceCall& slices = *request.mutable_slices();
   const Charge charge = first.charge_of(position);
-  const size_t most_bytes = std::min({window_.piece_bytes(), smooth_bytes(), KNOB(PIECE, size_t{1000000})});
+  const size_t most_bytes = std::min(window_.piece_bytes(), smooth_bytes());
   const auto add = [&](Pull& pull, size_t at) {
     const auto queued = pull.queue_.find({place_of(origin), at});
     const int kind = queued->second;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "exchange/packets.h"
-#include "base/knob.h"
 
 namespace prefixsort {
 namespace {
@@ -16,9 +15,9 @@ constexpr double kLongestQueueMs = 400;
 double WindowSize::bytes() const {
   // About what a small switch queues for one port. A thinner link has a shorter queue.
   constexpr double kMostQueueBytes = 300 << 10;
-  const double kQueueMs = KNOB(QMS, 80);
+  constexpr double kQueueMs = 80;
   // Origins' links are busy by chance, so with only a few large replies on their way this one often idles.
-  const double kEnoughReplies = KNOB(REPLIES, 16);
+  constexpr double kEnoughReplies = 16;
   constexpr double kFewReplies = 3.5;
   const double queue_bytes = std::max(
       {std::min(peak_bytes_per_ms_ * kQueueMs, std::max(kMostQueueBytes, kEnoughReplies * call_bytes_.value)),
@@ -35,7 +34,7 @@ size_t WindowSize::piece_bytes() const {
 }
 
 size_t WindowSize::smooth_bytes() const {
-  const double kReplyMs = KNOB(RMS, 3);
+  constexpr double kReplyMs = 3;
   return std::max(kLeastPieceBytes, static_cast<size_t>(peak_bytes_per_ms_ * kReplyMs));
 }
 

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <set>
-#include "base/knob.h"
 
 namespace prefixsort {
 namespace {
 
-const unsigned kTasksPerNode = KNOB(TASKS, 3);
+constexpr unsigned kTasksPerNode = 3;
 // A refusal can take long on a busy machine, so its copy's time counts. But one refusal says nothing of other
 // disks, so it counts for only a part of any wait for room.
 constexpr int64_t kMostRefusalMs = 12'000;
@@ -93,11 +92,7 @@ void ReplicaRepairer::enqueue(size_t item) {
 NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
   return picker_->mirror_target(from, [&](NodeId node) -> double {
     if (index_ != nullptr && index_->shares_layers(from, name, node)) return 0;
-    const double load = 1 + incoming_[node];
-    if (KNOB(EVEN, 1)) return load;
-    const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
-    if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) > 0) return load;
-    return load + (count_sources(attempt) <= kFewSources ? 2.5 : 0.5);
+    return 1 + incoming_[node];
   });
 }
 

@@ -7,7 +7,6 @@
 #include "exchange/owner/attempt_budget.h"
 #include "job/planning/listed_keys.h"
 #include "protocol/timing.h"
-#include "base/knob.h"
 
 namespace prefixsort {
 namespace {
@@ -400,7 +399,7 @@ void Scheduler::hand_out(const SourceSet& source_set) {
   constexpr uint64_t kLeastSlots = 3;
   const uint64_t range_bytes = 1 + (source_set.front_coded_bytes / ranges_.size());
   const uint64_t slots =
-      std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / KNOB(MEMDIV, 8) / range_bytes));
+      std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / 8 / range_bytes));
   // A faster node gets more ranges, but only up to a limit, which keeps the disks and the mirror even. The
   // goal is 1.5 times the mean, and weights are estimates, whose errors even out only over many ranges.
   uint64_t all_received = 0;
@@ -409,7 +408,7 @@ void Scheduler::hand_out(const SourceSet& source_set) {
     all_received += job_.picker.usable(node) ? received_[node] : 0;
     usable += job_.picker.usable(node) ? 1 : 0;
   }
-  const uint64_t most_weight = total_weight_ * (ranges_.size() < 8 * load_.size() ? 120 : KNOB(SHARE, 130)) / 100;
+  const uint64_t most_weight = total_weight_ * (ranges_.size() < 8 * load_.size() ? 12 : 13) / 10;
   // Work that is redone after a fault is beyond any share, and nodes with room may be stuck.
   const auto is_limited = [&] {
     return !job_.disturbed && job_.now_ms() - within_share_ms_ <= silence_limit_ms(load_.size()) / 4;

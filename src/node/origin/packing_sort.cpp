@@ -7,7 +7,7 @@
 #include "sorter/machine.h"
 #include "sorter/runs.h"
 #include "sorter/sample_sorter.h"
-#include "base/knob.h"
+#include "sorter/weighed_sample.h"
 
 namespace prefixsort {
 namespace {
@@ -79,7 +79,8 @@ bool suits_packing(std::string_view first_lines) {
 // so it pauses for them while it is well ahead of the owners, and they can fill the cores.
 void yield_to_merges(NodeContext& node, const SliceTable& slices, size_t ranges) {
   constexpr int kMostPauseMs = 50;
-  for (int ms = 0; ms < kMostPauseMs && slices.lead() > 1 + (ranges / KNOB(LEAD, 16)) && node.merge_turns.is_in_use();
+  for (int ms = 0; ms < kMostPauseMs && slices.lead() > 1 + (ranges / 16) &&
+                   node.merge_turns.in_use() >= node.limits.threads;
        ++ms)
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
