@@ -8,3 +8,8 @@ On 256 machines the exchange took 70 s for 51 s of link time, and the mirror, a 
 2. Is the mirror slow on every link, or long on a few?
 
 Sixty-four machines are the fewest that get a wide cluster's packets and a leader without ranges, so they come first.
+
+Then 256 and 1,000 machines must say what no fewer can:
+
+3. How long do a first night and small nights take there, with this release's passes?
+4. Is a table of 3 TB exact when all machines read it at once, and again after one is destroyed in the middle of a night?
