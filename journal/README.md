@@ -45,6 +45,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | Entry | Decision |
 |---|---|
 | [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
+| [backups](backups.md) | Spans of keys with chains of changes, and numbered indexes in place of a lock |
 | [diff](diff.md) | A holder adds up the deltas between two versions |
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
 | [many-files](many-files.md) | What very many small files cost an appended night |
