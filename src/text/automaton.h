@@ -1,6 +1,6 @@
-// An entropy code whose context is the state of a small trained automaton. Each state has a Huffman code,
-// whose table also names the next state. So to read a letter takes one look-up. A letter that its state does
-// not expect *escapes* to a code that has all letters.
+// An entropy code whose context is the state of a small trained automaton. Each state has a table of
+// asymmetric numeral systems (tANS: Duda, 2013), whose entries also name the next state. So to read a letter
+// takes one look-up. A letter that its state does not expect *escapes* to a state that expects more.
 
 #pragma once
 
@@ -13,43 +13,43 @@
 
 namespace prefixsort::text {
 
-struct Automaton {
-  static constexpr uint32_t kMostStates = 64;
-  static constexpr uint32_t kMostLetters = 1024;
-  static constexpr unsigned kCodeBits = 9;  // at most, as are the next two
-  static constexpr unsigned kEscapedBits = 12;
-  static constexpr unsigned kIndexBits = 11;  // plain ones, that follow a letter's code
-  static constexpr uint32_t kSlots = 1U << kCodeBits;
-  static constexpr uint32_t kEscapes = 1U << 15;
-  static constexpr uint32_t kMarked = 1U << 21;
+// Several automata in the same tables, so that one vector can follow them all.
+struct Automata {
+  static constexpr size_t kMostStates = 191;  // of each
+  static constexpr uint32_t kEscape = 1023;   // and the most letters
+  static constexpr size_t kMostStepsOfLetter = 5;
+  static constexpr unsigned kSlotBits = 9;
+  static constexpr uint32_t kSlots = 1U << kSlotBits;  // of each state, and the most states in all
   static constexpr unsigned kLetterShift = 22;
 
-  Automaton() = default;
-  // Reads what `train_automaton` wrote. `traits` has each letter's index bits, and perhaps kMarked.
-  // Throws kCorrupt.
-  Automaton(std::span<const uint32_t> traits, ByteReader& stored);
+  struct Member {
+    uint32_t first_state;
+    uint32_t first_escape_state;
+    uint32_t states;
+    uint32_t first_move;
+  };
+
+  // Reads what `train_automaton` wrote. Throws kCorrupt.
+  void add(size_t letters, ByteReader& stored);
+  void add(std::string_view escape_levels, std::string_view homes, ByteReader& stored);
   size_t memory_bytes() const;  // with the moves
   void make_moves();
 
-  size_t letters = 0;
-  unsigned state_bits = 0;
-  // For reading, by state and the next bits:
-  //   letter:10 | kMarked:1 | the code's bits:5 | kEscapes:1 | the next state:6 | bits with the index:9
-  std::vector<uint32_t> steps;
-  std::vector<uint32_t> escaped_steps;
-  // For writing, by letter and state:  code:21 | its bits:5 | the next state:6
+  std::vector<Member> members;
+  size_t move_count = 0;
+  // For writing, by letter and state:
+  //   the most bits to write:4 | the letter's slots:10 | the first of them:9 | the next state:9
   std::vector<uint32_t> moves;
+  std::vector<uint16_t> values;  // by state and slot
+  // For reading, by state and value:
+  //   letter:10 | the next state and value:18 | bits to add:4
+  std::vector<uint32_t> steps;
 };
 
-struct StoredState {
-  // Throws kCorrupt.
-  StoredState(std::string_view homes, size_t states, uint32_t most_level, ByteReader& stored);
-
-  std::vector<uint32_t> letters;
-  // By letter, and then for the escape.
-  std::string levels;
-  std::vector<uint32_t> nexts;
-};
+// Counts are stored as logarithms, in thirds of a bit.
+constexpr unsigned kLevelsPerBit = 3;
+constexpr unsigned kMostLevel = 24 * kLevelsPerBit;
+uint32_t count_of_level(unsigned level);
 
 struct AutomatonLimits {
   size_t letters;

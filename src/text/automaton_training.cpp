@@ -11,19 +11,22 @@
 
 #include "base/cpu.h"
 #include "text/automaton.h"
-#include "text/prefix_code.h"
 
 namespace prefixsort::text {
 namespace {
 
-constexpr size_t kStates = Automaton::kMostStates;
+constexpr size_t kStates = Automata::kMostStates + 1;  // the last is never used
 constexpr float kPriorWeight = 24;                     // of all text's frequencies, in a state's
 // What each must save on the sample, beside the price of its bytes. Twice or half as much changes little.
 constexpr float kStateBits = 60;
 constexpr float kNamedStateBits = 10;
 constexpr uint32_t kLeastUses = 16;  // of a transition that is judged
 
-constexpr size_t kLaneLetters = 128;  // the coder's lanes start anywhere, and in the first state
+constexpr size_t kLaneLetters = 48;  // the coder's lanes start anywhere, and in the first state
+
+unsigned level_of_count(uint32_t count) {
+  return std::lround(std::log2(static_cast<float>(count)) * kLevelsPerBit);
+}
 
 // The letters that come after some transitions.
 struct Followers {
@@ -216,7 +219,7 @@ void Trainer::improve(bool homes_only) {
 // A rarer letter would take far more than its share of the slots.
 bool Trainer::is_kept(size_t letter, size_t state) const {
   const uint32_t uses = uses_[(letter * kStates) + state];
-  return uses >= least_count_ && uint64_t{3} * uses * Automaton::kSlots >= totals_[state];
+  return uses >= least_count_ && uint64_t{3} * uses * Automata::kSlots >= totals_[state];
 }
 
 void Trainer::store(std::string& out) {
@@ -237,27 +240,29 @@ void Trainer::store(std::string& out) {
   std::string states;
   for (const size_t state : used) {
     std::string steps;
-    std::vector<uint32_t> counts;
+    std::string levels;
     std::string nexts;
     size_t count = 0;
     uint32_t escaped = 0;
     for (size_t letter = 0, last = 0; letter < letters(); ++letter) {
       const size_t transition = (letter * kStates) + state;
-      if (!is_kept(letter, state) || count + 1 == Automaton::kSlots / 2) {
+      if (!is_kept(letter, state) || count + 1 == Automata::kSlots / 2) {
         escapes[letter] += uses_[transition];
         escaped += uses_[transition];
         continue;
       }
       ++count;
       append_varint(steps, letter - std::exchange(last, letter + 1));
-      counts.push_back(uses_[transition]);
+      append_varint(levels, level_of_count(uses_[transition]));
       append_varint(nexts, nexts_[transition] == homes_[letter] ? 0 : 1 + numbers[nexts_[transition]]);
     }
-    counts.push_back(escaped);
+    append_varint(levels, level_of_count(std::max(escaped, 1U)));
     append_varint(states, count);
-    states.append(steps).append(code_lengths(counts, Automaton::kCodeBits)).append(nexts);
+    states.append(steps).append(levels).append(nexts);
   }
-  out += code_lengths(escapes, Automaton::kEscapedBits);
+  // Whole bits are fine enough, and pack better.
+  for (const uint32_t count : escapes)
+    out += static_cast<char>((level_of_count(count) + 1) / kLevelsPerBit * kLevelsPerBit);
   for (const uint8_t home : homes_) out += static_cast<char>(numbers[home]);
   append_varint(out, used.size());
   out += states;

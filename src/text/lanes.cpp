@@ -1,195 +1,251 @@
-// Packed letters:
-//
-//   stream  the sizes of all lanes but the last, as varints | each lane
-//   lane    for each letter, its code and its index, as plain bits
-//
-// Each lane starts in the first state. It has a quarter of the letters, and the last also has what is left.
-// A short stream has only the last lane.
+// Packed letters are plain bits. Each lane has its first value and the first 9 of the bits that its steps add
+// to it. Then for each step, each lane has as many more bits as that step used, so that the next look-up need
+// not wait for them. There the lanes come in the order 0, 16, 1, 17 ... A lane starts in its automaton's
+// first state, and ends with a value and 9 bits that it has no use for: its seed.
 
 #include "text/lanes.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "text/vectors.h"
 
 namespace prefixsort::text {
 namespace {
 
-constexpr size_t kLanes = 4;
-constexpr uint32_t kSlots = Automaton::kSlots;
-constexpr uint32_t kStates = Automaton::kMostStates;
+constexpr uint32_t kSlots = Automata::kSlots;
+constexpr uint32_t kEscape = Automata::kEscape;
 
-size_t letters_of_lane(size_t count) { return count < 64 ? 0 : count / kLanes; }
+constexpr uint32_t kSeedBits = 2 * Automata::kSlotBits;
+
+using ByLane = std::array<Vector, kLanes / kWidth>;
 
 void require(bool holds) {
   if (!holds) [[unlikely]]
     fail(Fault::kCorrupt, "what a text model packed is damaged");
 }
 
-#pragma clang attribute push(__attribute__((always_inline)), apply_to = function)
+// Each stream has as few lanes as hold it, and all but its last are full.
+struct Layout {
+  explicit Layout(const std::array<uint32_t, kStreams>& counts) {
+    constexpr uint32_t kLeastLetters = 24;
+    letters = std::max<uint32_t>(kLeastLetters, std::reduce(counts.begin(), counts.end()) / (kLanes - 1));
+    for (;; letters += 1 + (letters / kLanes)) {
+      for (size_t stream = 0; stream < kStreams; ++stream)
+        first_lanes[stream + 1] = first_lanes[stream] + ((counts[stream] + letters - 1) / letters);
+      if (lanes() <= kLanes) return;
+    }
+  }
+  size_t lanes() const { return first_lanes.back(); }
+  size_t seed_bytes() const { return lanes() * kSeedBits / 8; }
+  size_t most_steps() const { return letters * Automata::kMostStepsOfLetter; }
 
-// Joins `kJoined` values, which nearly always fit one write.
-template <size_t kJoined>
-inline void put_bits(Vector values, Vector bits, BitWriter& out) {
-  const auto wide_values = __builtin_bit_cast(VectorOf<uint64_t, 8>, values);
-  const auto wide_bits = __builtin_bit_cast(VectorOf<uint64_t, 8>, bits);
-  const auto pairs = (wide_values & UINT32_MAX) | wide_values >> 32 << (wide_bits & UINT32_MAX);
-  const auto pair_bits = (wide_bits & UINT32_MAX) + (wide_bits >> 32);
-  std::array<VectorOf<uint64_t, kWidth / kJoined>, 2> joined;
-  if constexpr (kJoined == 2) {
-    joined = {pairs, pair_bits};
-  } else {
-    joined = {pairs.even | pairs.odd << pair_bits.even, pair_bits.even + pair_bits.odd};
-  }
-  if (__builtin_reduce_or((joined[1] + 7) & 64) != 0) [[unlikely]] {
-    for (size_t i = 0; i < kWidth; ++i) out.put(values[i], bits[i]);
-    return;
-  }
-  asm("" : "+m"(joined));  // loads are cheaper than taking the vectors apart
-  const auto* const numbers = reinterpret_cast<const uint64_t*>(&joined);
+  // For each lane of that half, `value_of` its stream.
+  [[gnu::always_inline]] Vector spread(uint32_t half, auto value_of) const {
+    Vector values = value_of(0);
 #pragma unroll
-  for (size_t i = 0; i < kWidth / kJoined; ++i) out.put(numbers[i], numbers[(kWidth / kJoined) + i]);
-}
-
-// Returns where each lane ends.
-template <typename Letter>
-inline std::array<char*, kLanes> put_all(const Automaton& automaton, std::span<const Letter> letters,
-                                         uint32_t* path, char* packed) {
-  constexpr bool kAreTokens = std::is_same_v<Letter, Token>;
-  const uint32_t* const moves = automaton.moves.data();
-  const unsigned state_bits = automaton.state_bits;
-  const size_t each = letters_of_lane(letters.size());
-  std::array<size_t, kLanes> states{};
-  const auto follow = [&](size_t at, size_t& state) {
-    const size_t letter = kAreTokens ? letters[at] >> Automaton::kLetterShift : letters[at];
-    state = (path[at] = moves[(letter << state_bits) + state]) % kStates;
-  };
-  for (size_t at = 0; at < each; ++at) {
-#pragma unroll
-    for (size_t lane = 0; lane < kLanes; ++lane) follow((lane * each) + at, states[lane]);
+    for (size_t stream = 1; stream < kStreams; ++stream)
+      values = kCounting + (half * kWidth) >= first_lanes[stream] ? Vector(value_of(stream)) : values;
+    return values;
   }
-  for (size_t at = kLanes * each; at < letters.size(); ++at) follow(at, states.back());
-
-  std::array<char*, kLanes> ends;
-  for (size_t lane = 0; lane < kLanes; ++lane) {
-    BitWriter out(packed);
-    const uint32_t end = lane + 1 < kLanes ? (lane + 1) * each : letters.size();
-    for (uint32_t at = lane * each; at < end; at += kWidth) {
-      const auto is_used = __builtin_bit_cast(Vector, kCounting < end - at);
-      const Vector move = load(path + at) & is_used;
-      const Vector bits = move >> 6 & 31;
-      if constexpr (kAreTokens) {
-        const Vector token = load(&letters[at]) & is_used;
-        put_bits<2>(move >> 11 | (token & UINT16_MAX) << bits, bits + (token >> 16 & 31), out);
-      } else {
-        put_bits<4>(move >> 11, bits, out);
-      }
-    }
-    ends[lane] = packed += out.end() - packed;
+  [[gnu::always_inline]] Vector starts(uint32_t half) const {
+    return (kCounting + (half * kWidth)) * letters;
   }
-  return ends;
-}
-
-// The next 56 bits or more lie in a register, below a 1 whose place shows how many have been taken.
-class Lane {
- public:
-  void start(const char* bytes) { place_ = 8 * reinterpret_cast<uintptr_t>(bytes); }
-  void refill() {
-    place_ += __builtin_clzll(bits_);
-    bits_ = bits_at(std::bit_cast<const char*>(place_ / 8), place_ % 8) | uint64_t{1} << 63;
+  [[gnu::always_inline]] Vector sizes(uint32_t half, const Letters& all) const {
+    const Vector ends = spread(half, [&](size_t at) { return (first_lanes[at] * letters) + all.counts[at]; });
+    return __builtin_elementwise_min(__builtin_elementwise_sub_sat(ends, starts(half)), Vector(letters));
   }
-  uint64_t place() const { return place_; }  // at the last refill, in bits from address 0
-
-  template <typename Letter>
-  void take(const uint32_t* steps, const uint32_t* escaped_steps, Letter& letter) {
-    uint32_t step = steps[row_ | bits_ % kSlots];
-    if ((step & Automaton::kEscapes) != 0) [[unlikely]] {
-      bits_ >>= step % 64;
-      refill();
-      follow(escaped_steps[low_bits(bits_, Automaton::kEscapedBits)], letter);
-      return refill();
-    }
-    follow(step, letter);
+  [[gnu::always_inline]] Vector seed_bits(uint32_t half) const {
+    return kCounting + (half * kWidth) < first_lanes.back() ? Vector(kSeedBits) : Vector(0);
   }
 
- private:
-  template <typename Letter>
-  void follow(uint32_t step, Letter& letter) {
-    if constexpr (std::is_same_v<Letter, Token>) {
-      const uint16_t index = (static_cast<uint32_t>(bits_) & ((1U << step % 256) - 1)) >> (step >> 16) % 32;
-      letter = step;
-      std::memcpy(&letter, &index, sizeof index);
-    } else {
-      letter = step >> Automaton::kLetterShift;
-    }
-    bits_ >>= step % 64;
-    row_ = step & (kStates - 1) * kSlots;
-  }
-
-  uint64_t place_ = 0;
-  uint64_t bits_ = uint64_t{1} << 63;
-  uint64_t row_ = 0;
+  uint32_t letters;  // of a full lane
+  std::array<uint32_t, kStreams + 1> first_lanes{};
 };
 
-template <typename Letter>
-inline void take_all(const Automaton& automaton, ByteReader& packed, std::span<Letter> letters) {
-  constexpr size_t kSteps = 56 / (Automaton::kCodeBits + (sizeof(Letter) > 1 ? Automaton::kIndexBits : 0));
-  const uint32_t* const steps = automaton.steps.data();
-  const uint32_t* const escaped_steps = automaton.escaped_steps.data();
-  const size_t each = letters_of_lane(letters.size());
-  std::array<uint64_t, kLanes> sizes{};
-  for (size_t lane = 0; lane + 1 < kLanes && each > 0; ++lane) sizes[lane] = packed.varint();
-  std::array<Lane, kLanes> lanes;
-#pragma unroll
-  for (size_t lane = 0; lane < kLanes; ++lane) lanes[lane].start(packed.bytes(sizes[lane]).data());
-  const uint64_t last_start = lanes.back().place();
-  const uint64_t limit = last_start + (8 * packed.rest().size());
-  const auto refill = [&](Lane& lane) {
-    lane.refill();
-    require(lane.place() <= limit);
+#pragma clang attribute push(__attribute__((always_inline)), apply_to = function)
+
+// States follow from the letters first to last. Lists each step's moves, after the first states.
+inline uint32_t* follow(Vectors cpu, const Automata& automata, const Layout& layout, const Letters& all,
+                        const uint16_t* letters, uint32_t* path) {
+  const uint32_t* const moves = automata.moves.data();
+  ByLane at, ends, states, first_row, first_escape, state, row, next_row;
+  const auto row_at = [&](size_t half, Vector place) {
+    const Vector letter = place < ends[half] ? cpu.gather(letters, place) & UINT16_MAX : Vector(0);
+    return (letter * states[half]) + first_row[half];
   };
-  Letter* out = letters.data();
-  const auto take_steps = [&]<size_t kCount>() {
-    for (size_t left = (letters.data() + each - out) / kCount; left > 0; --left, out += kCount) {
 #pragma unroll
-      for (Lane& lane : lanes) refill(lane);
-#pragma unroll
-      for (size_t at = 0; at < kCount * kLanes; ++at)
-        lanes[at % kLanes].take(steps, escaped_steps, out[(at % kLanes * each) + (at / kLanes)]);
-    }
-  };
-  take_steps.template operator()<kSteps>();
-  take_steps.template operator()<1>();
-  Lane& last = lanes.back();
-  refill(last);
-  for (Letter& letter : letters.subspan(kLanes * each)) {
-    last.take(steps, escaped_steps, letter);
-    refill(last);
+  for (size_t half = 0; half < 2; ++half) {
+    const Automata::Member* const members = automata.members.data();
+    at[half] = layout.starts(half);
+    ends[half] = at[half] + layout.sizes(half, all);
+    state[half] = layout.spread(half, [&](size_t stream) { return members[stream].first_state; });
+    states[half] = layout.spread(half, [&](size_t stream) { return members[stream].states; });
+    first_row[half] =
+        layout.spread(half, [&](size_t stream) { return members[stream].first_move; }) - state[half];
+    first_escape[half] =
+        layout.spread(half, [&](size_t stream) { return members[stream].first_escape_state; });
+    row[half] = row_at(half, at[half]);
+    next_row[half] = row_at(half, at[half] + 1);
+    store(state[half], path + (half * kWidth));
   }
-  packed.bytes((last.place() - last_start + 7) / 8);
+  for (path += kLanes; mask_of((at[0] < ends[0]) | (at[1] < ends[1])) != 0; path += kLanes) {
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      const Vector move = cpu.gather(moves, row[half] + state[half]);
+      store(at[half] < ends[half] ? move : Vector(0), path + (half * kWidth));
+      state[half] = move % kSlots;
+      const auto goes_on = state[half] < first_escape[half];
+      row[half] = goes_on ? next_row[half] : row[half];
+      at[half] = __builtin_elementwise_min(goes_on ? at[half] + 1 : at[half], ends[half]);
+      next_row[half] = row_at(half, at[half] + 1);
+    }
+  }
+  return path;
+}
+
+inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout& layout, const Letters& all,
+                             std::string_view seeds, uint16_t* letters, uint32_t* path, char* packed) {
+  for (size_t at = 0; at < all.counts[kFieldStream]; at += kWidth) store(load(all.fields + at), letters + at);
+  for (size_t stream = kFieldStream + 1; stream < kStreams; ++stream) {
+    uint16_t* const first = letters + (layout.first_lanes[stream] * layout.letters);
+    for (size_t at = 0; at < all.counts[stream]; at += 2 * kWidth) {
+      const auto some = load_as<VectorOf<uint8_t, 2 * kWidth>>(all.bytes[stream] + at);
+      const auto wide = __builtin_convertvector(some, VectorOf<uint16_t, 2 * kWidth>);
+      std::memcpy(first + at, &wide, sizeof wide);
+    }
+  }
+  uint32_t* const end = follow(cpu, automata, layout, all, letters, path);
+
+  // Values follow only last to first. The bits and their numbers take the moves' place.
+  const uint16_t* const values = automata.values.data();
+  std::array<char, kMostSeedBytes + 64> used_seeds{};
+  BitReader seed_bits(static_cast<char*>(
+      std::memcpy(used_seeds.data(), seeds.data(), std::min(seeds.size(), layout.seed_bytes()))));
+  ByLane value, ahead, bits, low;
+#pragma unroll
+  for (size_t half = 0; half < 2; ++half) {
+    const Vector seed = cpu.take_bits(kSeedBits, seed_bits);
+    value[half] = kSlots + (seed % kSlots);
+    ahead[half] = seed / kSlots % kSlots;
+  }
+  for (uint32_t* step = end - kLanes; step > path; step -= kLanes) {
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      const Vector move = load(step + (half * kWidth));
+      const Vector state = load(step - kLanes + (half * kWidth)) % kSlots;
+      const Vector width = move >> 18 & 1023;
+      bits[half] = value[half] < width << (move >> 28) ? (move >> 28) - 1 : move >> 28;
+      ahead[half] = ahead[half] << bits[half] | low_bits(value[half], bits[half]);
+      low[half] = ahead[half] / kSlots;
+      ahead[half] %= kSlots;
+      const Vector slot = (state * kSlots) + ((move >> 9) % kSlots) - width + (value[half] >> bits[half]);
+      value[half] = move != 0 ? cpu.gather(values, slot) & UINT16_MAX : value[half];
+    }
+    store(low[0] | low[1] << bits[0], step);
+    store(bits[0] + bits[1], step + kWidth);
+  }
+  BitWriter out(packed);
+#pragma unroll
+  for (uint32_t half = 0; half < 2; ++half)
+    put_bits((ahead[half] * kSlots) + value[half] - kSlots, layout.seed_bits(half), out);
+  for (path += kLanes; path < end; path += kLanes) put_bits(load(path), load(path + kWidth), out);
+  return out.end();
+}
+
+// Turns eight steps of eight lanes into the lanes' letters.
+inline void transpose(const uint16_t* by_step, uint16_t* by_lane, size_t stride) {
+  using Eight = VectorOf<uint16_t, 8>;
+  std::array<Eight, 8> rows;
+#pragma unroll
+  for (size_t i = 0; i < 8; ++i) rows[i] = load_as<Eight>(by_step + (i * kLanes));
+#pragma unroll
+  for (size_t round = 0; round < 3; ++round) {
+    const std::array old = rows;
+#pragma unroll
+    for (size_t i = 0; i < 4; ++i) {
+      rows[2 * i] = __builtin_shufflevector(old[i], old[i + 4], 0, 8, 1, 9, 2, 10, 3, 11);
+      rows[(2 * i) + 1] = __builtin_shufflevector(old[i], old[i + 4], 4, 12, 5, 13, 6, 14, 7, 15);
+    }
+  }
+#pragma unroll
+  for (size_t i = 0; i < 8; ++i) std::memcpy(by_lane + (i * stride), &rows[i], sizeof(Eight));
+}
+
+// Returns the bytes taken. A lane that has ended gives escapes.
+inline size_t take_lanes(Vectors cpu, const Automata& automata, const Layout& layout, const Letters& all,
+                         char* seeds, std::string_view packed, uint16_t* by_step, uint16_t* by_lane) {
+  BitReader in(packed.data());
+  ByLane left, place, ahead, bits;
+#pragma unroll
+  for (size_t half = 0; half < 2; ++half) {
+    const Vector first = cpu.take_bits(layout.seed_bits(half), in);
+    left[half] = layout.sizes(half, all);
+    place[half] = layout.spread(half, [&](size_t stream) {
+      return automata.members[stream].first_state * kSlots;
+    }) + (first % kSlots);
+    ahead[half] = first / kSlots % kSlots;
+  }
+  const uint32_t* const table = automata.steps.data();
+  size_t steps = 0;
+  for (const size_t most_steps = layout.most_steps(); mask_of((left[0] | left[1]) != 0) != 0; ++steps) {
+    require(steps < most_steps && in.next_byte() <= packed.end());
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      const Vector idle = kEscape << Automata::kLetterShift | place[half] << 4;
+      const Vector step = left[half] != 0 ? cpu.gather(table, place[half]) : idle;
+      store(step >> Automata::kLetterShift, by_step + (steps * kLanes) + (half * kWidth));
+      left[half] = step < kEscape << Automata::kLetterShift ? left[half] - 1 : left[half];
+      bits[half] = step % 16;
+      place[half] = (step >> 4) % (kSlots * kSlots) | low_bits(ahead[half], bits[half]);
+    }
+    const Vector more = cpu.take_bits(bits[0] + bits[1], in);
+    ahead[0] = ((more * kSlots | ahead[0]) >> bits[0]) % kSlots;
+    ahead[1] = (((more >> bits[0]) * kSlots | ahead[1]) >> bits[1]) % kSlots;
+  }
+  BitWriter seed_bits(seeds);
+#pragma unroll
+  for (size_t half = 0; half < 2; ++half)
+    put_bits((ahead[half] * kSlots) + (place[half] % kSlots), kSeedBits, seed_bits);
+
+  std::fill_n(by_step + (steps * kLanes), 7 * kLanes, kEscape);
+  const size_t stride = (steps + 7) / 8 * 8;
+  for (size_t step = 0; step < steps; step += 8) {
+    for (size_t lane = 0; lane < kLanes; lane += 8)
+      transpose(by_step + (step * kLanes) + lane, by_lane + (lane * stride) + step, stride);
+  }
+  const auto drop_escapes = [&](size_t stream, auto* out) {
+    const uint16_t* const end = by_lane + (layout.first_lanes[stream + 1] * stride);
+    for (const uint16_t* at = by_lane + (layout.first_lanes[stream] * stride); at < end; at += kWidth)
+      out = cpu.compress(mask_of(load(at) != kEscape), load(at), out);
+  };
+  drop_escapes(kFieldStream, all.fields);
+  for (size_t stream = kFieldStream + 1; stream < kStreams; ++stream) drop_escapes(stream, all.bytes[stream]);
+  return in.taken_bytes();
 }
 
 #pragma clang attribute pop
 
 }  // namespace
 
-template <typename Letter>
-void LaneWriter::put(const Automaton& automaton, std::span<const Letter> letters, std::string& out) {
-  char* const start = lanes_.make((4 * letters.size()) + 16);
-  const auto ends = run_fastest<put_all<Letter>>(automaton, letters, moves_.make(letters.size() + kWidth), start);
-  for (size_t lane = 0; lane + 1 < kLanes && letters_of_lane(letters.size()) > 0; ++lane)
-    append_varint(out, ends[lane] - (lane == 0 ? start : ends[lane - 1]));
-  out.append(start, ends.back() - start);
+LaneCoder::Packed LaneCoder::put(const Automata& automata, const Letters& letters, std::string_view seeds) {
+  const Layout layout(letters.counts);
+  const size_t most = (layout.most_steps() + 8) * kLanes;
+  char* const start = packed_.make(most * Automata::kSlotBits / 8);
+  return {{start, run_on_vectors<put_lanes>(automata, layout, letters, seeds, by_lane_.make(most),
+                                            by_step_.make(most), start)},
+          layout.seed_bytes()};
 }
 
-template <typename Letter>
-void take_lanes(const Automaton& automaton, ByteReader& packed, std::span<Letter> letters) {
-  if (!letters.empty()) run_fastest<take_all<Letter>>(automaton, packed, letters);
+LaneCoder::Packed LaneCoder::take(const Automata& automata, std::string_view packed, const Letters& letters,
+                                  char* seeds) {
+  const Layout layout(letters.counts);
+  const size_t most = (layout.most_steps() + 8) * kLanes;
+  const size_t bytes =
+      run_on_vectors<take_lanes>(automata, layout, letters, seeds, packed,
+                                 reinterpret_cast<uint16_t*>(by_step_.make(most / 2)), by_lane_.make(most));
+  require(bytes <= packed.size());
+  return {packed.substr(0, bytes), layout.seed_bytes()};
 }
-
-template void LaneWriter::put(const Automaton&, std::span<const Token>, std::string&);
-template void LaneWriter::put(const Automaton&, std::span<const uint8_t>, std::string&);
-template void take_lanes(const Automaton&, ByteReader&, std::span<Token>);
-template void take_lanes(const Automaton&, ByteReader&, std::span<uint8_t>);
 
 }  // namespace prefixsort::text

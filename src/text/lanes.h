@@ -1,30 +1,44 @@
-// Codes a stream of letters by its automaton. It is cut into four *lanes*, which take their steps together,
-// since one lane would wait for memory at each.
+// Codes several streams of letters at once, each by its own automaton. They are cut into 32 *lanes*, which
+// take their steps together, since one lane would wait for memory at each.
 
 #pragma once
 
+#include <array>
+
 #include "text/automaton.h"
+#include "text/bits.h"
 #include "text/room.h"
 
 namespace prefixsort::text {
 
-// A field's letter and index:  letter:10 | Automaton::kMarked:1 | for the coder:5 | index:16
-// To be written, it has the number of the index's bits in place of the 5.
-using Token = uint32_t;
+enum Stream : uint8_t { kFieldStream, kSpellingStream, kCopyStream, kNumberStream, kStreams };
+constexpr size_t kLanes = 32;
+constexpr size_t kMostSeedBytes = kLanes * 2 * Automata::kSlotBits / 8;
 
-class LaneWriter {
- public:
-  // `Letter` is Token or uint8_t. 16 more letters may be read.
-  template <typename Letter>
-  void put(const Automaton& automaton, std::span<const Letter> letters, std::string& out);
-
- private:
-  Room<uint32_t> moves_;
-  Room<char> lanes_;
+// Each stream is followed by 64 letters that may be read or written.
+struct Letters {
+  std::array<uint32_t, kStreams> counts{};
+  uint32_t* fields = nullptr;
+  std::array<uint8_t*, kStreams> bytes{};  // of the other streams
 };
 
-// 64 more bytes may be read. Throws kCorrupt, or gives wrong letters for damage.
-template <typename Letter>
-void take_lanes(const Automaton& automaton, ByteReader& packed, std::span<Letter> letters);
+class LaneCoder {
+ public:
+  // A lane ends with bits that it has no use for, so those carry the start of the caller's *seeds*.
+  struct Packed {
+    std::string_view bytes;  // which tell their own end
+    size_t seeds;            // how many bytes of those it holds
+  };
+
+  Packed put(const Automata& automata, const Letters& letters, std::string_view seeds);
+  // Fills the letters and kMostSeedBytes + 8 of `seeds` from the front of `packed`, after which 160 bytes may
+  // be read. Throws kCorrupt, or gives wrong letters for damage.
+  Packed take(const Automata& automata, std::string_view packed, const Letters& letters, char* seeds);
+
+ private:
+  Room<uint16_t> by_lane_;
+  Room<uint32_t> by_step_;
+  Room<char> packed_;
+};
 
 }  // namespace prefixsort::text

@@ -43,24 +43,20 @@ std::string_view load_words(ByteReader& stored, std::vector<Word>& words) {
   return all_index_bits;
 }
 
-uint32_t Lexicon::word_count() const {
-  return classes.empty() ? 0 : classes.back().first_word + (1U << classes.back().index_bits);
-}
-
 void Lexicon::add_class(unsigned index_bits) {
-  require(index_bits <= Automaton::kIndexBits);
-  classes.emplace_back(word_count(), index_bits);
+  classes.emplace_back(classes.empty() ? 0 : classes.back().first_word + (1U << classes.back().index_bits),
+                       index_bits);
 }
 
 void Lexicon::set_symbols(std::vector<Symbol> all) {
   symbols = std::move(all);
-  meanings.assign(1, {.is_odd = true});
+  meanings.assign(1, {Meaning::kWord << 28});
   for (const Symbol symbol : symbols) meanings.push_back(meaning_of(symbol));
 }
 
 void Lexicon::index_words() {
-  std::vector<uint32_t> hashes(word_count());
-  std::ranges::transform(std::span(words).first(hashes.size()), hashes.begin(), &Word::hash);
+  std::vector<uint32_t> hashes(words.size());
+  std::ranges::transform(words, hashes.begin(), &Word::hash);
   if (bodies.empty()) word_index = PerfectHash(hashes);
   bodies.assign(word_index.slots(), kFirstWordClass << kClassShift);
   // Of two words with one hash, the later and so commoner is found.
@@ -74,18 +70,14 @@ void Lexicon::index_words() {
 Meaning Lexicon::meaning_of(Symbol symbol) const {
   const uint32_t number = symbol.body_class();
   require(number < kFirstWordClass + classes.size() && symbol.separator_bytes() <= kMostSeparatorBytes);
-  Meaning meaning{word_count(), symbol.separator, symbol.separator_bytes()};
+  uint32_t body = (number == kCopyClass ? Meaning::kCopied : Meaning::kSpelled) << 28;
   if (number >= kFirstWordClass) {
-    meaning.first_word = classes[number - kFirstWordClass].first_word;
-    meaning.index_bits = classes[number - kFirstWordClass].index_bits;
+    const Class& one = classes[number - kFirstWordClass];
+    body = Meaning::kWord << 28 | one.index_bits << 24 | one.first_word;
   } else if (number >= kFirstRunClass) {
-    meaning.supply = alphabet_of(number);
-    meaning.run_bytes = run_size_of(number);
-  } else {
-    meaning.is_odd = number == kCopyClass;
-    meaning.supply = meaning.is_odd ? Meaning::kCopied : Meaning::kSpelled;
+    body = alphabet_of(number) << 28 | run_size_of(number);
   }
-  return meaning;
+  return {body | symbol.separator_bytes() << 16, symbol.separator};
 }
 
 void Lexicon::index_symbols() {
@@ -95,19 +87,17 @@ void Lexicon::index_symbols() {
   lettered.assign(symbol_index.slots(), {.separator = 1});  // no field has this
   for (uint32_t letter = symbols.size(); letter > 0; --letter) {
     Symbol& entry = lettered[symbol_index.slot(hashes[letter - 1])] = symbols[letter - 1];
-    entry.kind |= letter << Automaton::kLetterShift | meanings[letter].index_bits << 16;
+    entry.kind |= (letter << 4 | (meanings[letter].body >> 24 & 15)) << Symbol::kKindBits;
   }
 }
 
 Lexicon::Lexicon(ByteReader& stored) {
   for (const uint8_t index_bits : load_words(stored, words)) add_class(index_bits);
-  words.reserve(words.size() + kMostRunBytes + 1);
-  for (uint64_t size = 0; size <= kMostRunBytes; ++size) words.push_back({.high = size << 56});
   has_copies = stored.bytes(1)[0] != 0;
   for (Class& one : std::span(classes).first(has_copies ? classes.size() : 0))
     one.cost_bits = stored.bytes(1)[0];
   const uint64_t count = stored.varint();
-  require(kFirstWordClass + classes.size() <= kMostClasses && count < Automaton::kMostLetters);
+  require(kFirstWordClass + classes.size() <= kMostClasses && count < Automata::kEscape);
   std::vector<Symbol> all(count);
   for (Symbol& symbol : all) symbol.kind = stored.varint();
   for (Symbol& symbol : all)

@@ -87,13 +87,9 @@ struct Meaning {
   static constexpr uint32_t kCopied = kSpelled + 1;
   static constexpr uint32_t kWord = kCopied + 1;
 
-  uint32_t first_word = 0;  // of its class. Other bodies have the *blanks*, by their size
+  // supply:4 | index bits:4 | the separator's size:8 | the class's first word, or the run's size:16
+  uint32_t body = 0;
   uint32_t separator = 0;
-  uint32_t separator_bytes = 0;
-  uint8_t supply = kWord;
-  uint8_t run_bytes = 0;
-  uint8_t index_bits = 0;
-  bool is_odd = false;  // a copy, or the rare letter
 };
 
 // Letter 0 stands for all symbols that have none.
@@ -118,17 +114,16 @@ struct Lexicon {
   void index_words();
   void index_symbols();
   Meaning meaning_of(Symbol symbol) const;  // throws kCorrupt
-  uint32_t word_count() const;
 
   std::vector<Class> classes;  // from kFirstWordClass on
-  std::vector<Word> words;  // once it is loaded, also a blank one for each size of a run
+  std::vector<Word> words;
   std::vector<Symbol> symbols;  // from letter 1 on
   bool has_copies = false;      // whether looking for them is worth the time
 
   PerfectHash word_index;
   std::vector<uint32_t> bodies;  // by its slots
   PerfectHash symbol_index;
-  std::vector<Symbol> lettered;   // by its slots. Above the kind is the high half of its Token
+  std::vector<Symbol> lettered;   // by its slots. Above the kind are the index bits:4 and the letter
   std::vector<Meaning> meanings;  // by letter
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "text/automaton.h"
 #include "text/boundaries.h"
 
 namespace prefixsort::text {
@@ -120,7 +119,7 @@ void add_group(std::span<const Tally> members, double spread, std::vector<WordCl
   while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses) {
     const bool crowded = kFirstWordClass + classes.size() + kGroups * 4 > kMostClasses;
     size_t size = 1;
-    while (size * 2 <= std::min<size_t>(members.size(), 1U << Automaton::kIndexBits) &&
+    while (size * 2 <= std::min<size_t>(members.size(), 1U << kMostIndexBits) &&
            (crowded || members[size * 2 - 1].weight() * spread >= members[0].weight()))
       size *= 2;
     WordClass& words = classes.emplace_back(size);

@@ -12,7 +12,7 @@
 namespace prefixsort::text {
 namespace {
 
-constexpr std::array<size_t, kStreams> kMostStates = {Automaton::kMostStates, 32, 12, 16};
+constexpr std::array<size_t, kStreams> kMostStates = {Automata::kMostStates, Automata::kMostStates, 50, 60};
 
 size_t letters_of(size_t stream, const Lexicon& lexicon) {
   if (stream == kCopyStream) return lexicon.has_copies ? kMostCopiedFields + Number::kSymbols : 1;
@@ -70,7 +70,7 @@ class Trainer {
     price_bits_ = static_cast<float>(fields) / static_cast<float>(most_bytes_);
     std::erase_if(ranked, [&](const auto& one) { return one.first < 2 + static_cast<int>(price_bits_ / 3); });
     std::ranges::sort(ranked, std::greater());
-    ranked.resize(std::min<size_t>(ranked.size(), Automaton::kMostLetters - 1));
+    ranked.resize(std::min<size_t>(ranked.size(), Automata::kEscape - 1));
     const auto chosen = std::views::values(ranked);
     lexicon_.set_symbols({chosen.begin(), chosen.end()});
     lexicon_.index_symbols();
@@ -80,9 +80,10 @@ class Trainer {
     Sample sample;
     for (size_t i = 0; i < pieces_.size(); i += stride) {
       symbols_.assign(pieces_[i], lexicon_);
-      for (const Token token : symbols_.tokens) sample[kFieldStream].push_back(token >> Automaton::kLetterShift);
-      std::ranges::copy(symbols_.spelling, std::back_inserter(sample[kSpellingStream]));
-      std::ranges::copy(symbols_.copy_letters, std::back_inserter(sample[kCopyStream]));
+      const auto& [counts, fields, bytes] = symbols_.letters;
+      sample[kFieldStream].insert(sample[kFieldStream].end(), fields, fields + counts[kFieldStream]);
+      for (const Stream stream : {kSpellingStream, kCopyStream})
+        sample[stream].insert(sample[stream].end(), bytes[stream], bytes[stream] + counts[stream]);
     }
     return sample;
   }
@@ -154,20 +155,11 @@ class Trainer {
 }  // namespace
 
 Model::Model(ByteReader& stored) : phrases(Phrases::load(stored, true)), lexicon(stored) {
-  for (size_t stream = 0; stream < kStreams; ++stream) {
-    std::vector<uint32_t> traits(letters_of(stream, lexicon));
-    for (size_t letter = 0; letter < traits.size() && stream == kFieldStream; ++letter) {
-      const Meaning& meaning = lexicon.meanings[letter];
-      traits[letter] = meaning.is_odd || meaning.supply != Meaning::kWord ? Automaton::kMarked : meaning.index_bits;
-    }
-    automata[stream] = Automaton(traits, stored);
-  }
+  for (size_t stream = 0; stream < kStreams; ++stream) automata.add(letters_of(stream, lexicon), stored);
 }
 
 size_t Model::memory_bytes() const {
-  size_t bytes = sizeof(Model) + phrases.memory_bytes() + lexicon.memory_bytes();
-  for (const Automaton& automaton : automata) bytes += automaton.memory_bytes();
-  return bytes;
+  return sizeof(Model) + phrases.memory_bytes() + lexicon.memory_bytes() + automata.memory_bytes();
 }
 
 std::string train_model(std::string_view sample, std::string_view numbers, size_t most_bytes,

@@ -16,8 +16,6 @@
 
 namespace prefixsort::text {
 
-enum Stream : uint8_t { kFieldStream, kSpellingStream, kCopyStream, kNumberStream, kStreams };
-
 struct Model {
   // Reads what `train_model` wrote. Throws kCorrupt.
   explicit Model(ByteReader& stored);
@@ -26,7 +24,7 @@ struct Model {
   Phrases phrases;
   // Most models only unpack, so the tables for packing are made on first use.
   mutable Lexicon lexicon;
-  mutable std::array<Automaton, kStreams> automata;
+  mutable Automata automata;  // by stream
   std::unique_ptr<std::once_flag> has_packed = std::make_unique<std::once_flag>();
 };
 

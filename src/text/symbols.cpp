@@ -4,12 +4,13 @@
 
 namespace prefixsort::text {
 
-// Puts the tokens in the place of the hashes. Lists the runs and spelled bodies, and returns how many.
+// Puts the letters in the place of the hashes. Lists the runs and spelled bodies, and returns how many.
 [[gnu::always_inline]] inline size_t Symbols::list_letters(Vectors cpu, Symbols& self,
                                                            const Fields& shared_fields,
                                                            const Lexicon& lexicon) {
   const Fields fields = shared_fields;
   const Symbol* const lettered = lexicon.lettered.data();
+  uint8_t* const index_bits = self.index_bits_.make(fields.count + kSpareElements);
   uint32_t* wordless = self.wordless_.make(fields.count + kSpareElements);
   uint32_t* const separators = self.rare_fields_.make(fields.count + kSpareElements);
   const auto kinds_at = [&](size_t at) __attribute__((always_inline)) {
@@ -37,8 +38,8 @@ namespace prefixsort::text {
     const Vector found = cpu.gather(lettered, slot);
     const auto is_rare = ((found % (1U << Symbol::kKindBits) != kinds_at(at)) |
                           (cpu.gather(&lettered->separator, 2 * slot) != load(separators + at)));
-    const Vector token = found >> 16 << 16 | low_bits(load(fields.bodies + at), found >> 16 & 31);
-    store(is_rare ? Vector(kRareLetter) : token, fields.hashes + at);
+    store(is_rare ? Vector(kRareLetter) : found >> (Symbol::kKindBits + 4), fields.hashes + at);
+    store(is_rare ? Vector(0) : found >> Symbol::kKindBits & 15, index_bits + at);
     rare_end = cpu.compress(mask_of(is_rare & (kCounting + at < fields.count)), kCounting + at, rare_end);
   }
   self.rare = {self.rare_room_.make(rare_end - separators), static_cast<size_t>(rare_end - separators)};
@@ -46,13 +47,13 @@ namespace prefixsort::text {
     const uint32_t bytes = fields.starts[*field + 1] - fields.ends[*field];
     symbol = Symbol(bytes << kClassBits | (fields.bodies[*field] >> kClassShift) % kMostClasses,
                     low_bits(bits_at(fields.text + fields.ends[*field], 0), 8 * bytes));
-    ++field;
+    index_bits[*field++] = lexicon.meaning_of(symbol).body >> 24 & 15;
   }
   return wordless - self.wordless_.get();
 }
 
 [[gnu::always_inline]] inline void Symbols::put_plain(Symbols& self, const Fields& shared_fields,
-                                                      const Lexicon& lexicon, std::span<const Copy> copies, size_t wordless) {
+                                                      std::span<const Copy> copies, size_t wordless) {
   const Fields fields = shared_fields;
   const size_t text_bytes = fields.starts[fields.count];
   const size_t supply_bytes = text_bytes + wordless + (2 * kMostRunBytes);
@@ -69,12 +70,13 @@ namespace prefixsort::text {
 
   // No field takes over four bytes more than its text.
   BitWriter plain(self.plain_room_.make(text_bytes + (4 * fields.count) + kSpareElements));
-  for (const uint32_t* field = self.rare_fields_.get(); const Symbol symbol : self.rare) {
+  for (const Symbol symbol : self.rare) {
     plain.put(uint64_t{symbol.separator} << Symbol::kKindBits | symbol.kind,
               Symbol::kKindBits + (8 * symbol.separator_bytes()));
-    const unsigned index_bits = lexicon.meaning_of(symbol).index_bits;
-    plain.put(low_bits(fields.bodies[*field++], index_bits), index_bits);
   }
+  const uint8_t* const index_bits = self.index_bits_.get();
+  for (size_t at = 0; at < fields.count; at += kWidth)
+    put_bits(low_bits(load(fields.bodies + at), load(index_bits + at)), load(index_bits + at), plain);
   uint8_t* copy_letters = self.copy_room_.make((2 * copies.size()) + kSpareElements);
   for (const Copy copy : copies) {
     const Number back(copy.field - copy.source);
@@ -89,16 +91,19 @@ namespace prefixsort::text {
   }
   self.plain = {self.plain_room_.get(), plain.end()};
   auto* const spelling = reinterpret_cast<uint8_t*>(supplies + (Meaning::kSpelled * supply_bytes));
-  self.tokens = {fields.hashes, fields.count};
-  self.spelling = {spelling, reinterpret_cast<uint8_t*>(ends.back())};
-  self.copy_letters = {self.copy_room_.get(), copy_letters};
+  self.letters.counts[kFieldStream] = fields.count;
+  self.letters.counts[kSpellingStream] = reinterpret_cast<uint8_t*>(ends.back()) - spelling;
+  self.letters.counts[kCopyStream] = 2 * copies.size();
+  self.letters.fields = fields.hashes;
+  self.letters.bytes = {nullptr, spelling, self.copy_room_.get()};
 }
 
 void Symbols::assign(std::string_view text, const Lexicon& lexicon) {
   Fields fields = field_finder_.find(text, lexicon);
   const std::span<const Copy> copies =
       lexicon.has_copies ? copy_finder.join(fields) : std::span<const Copy>();
-  run_fastest<put_plain>(*this, fields, lexicon, copies, run_on_vectors<list_letters>(*this, fields, lexicon));
+  letters = {};
+  run_fastest<put_plain>(*this, fields, copies, run_on_vectors<list_letters>(*this, fields, lexicon));
 }
 
 }  // namespace prefixsort::text

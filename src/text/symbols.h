@@ -1,11 +1,11 @@
 // The symbols of a segment. Each field has a letter, and then, by its class:
 //
-//   word      its index, after the letter
+//   word      its index, in the plain bits
 //   run       its characters, in the supply of its alphabet
 //   spelled   its bytes and kEndOfWord, in the spelling
 //   copy      two letters of the copies' stream: its count less 1, and 16 plus how many fields back (Number)
 //
-// The plain bits are the symbol and index of each field with the rare letter, the extra bits of the
+// The plain bits are the symbol of each field with the rare letter, the indexes, the extra bits of the
 // copies, and the supply of each alphabet as digits (runs.h).
 
 #pragma once
@@ -41,18 +41,17 @@ class Symbols {
   // Takes kMostSegmentBytes at most.
   void assign(std::string_view text, const Lexicon& lexicon);
 
-  std::span<const Token> tokens;
-  std::span<const uint8_t> spelling;
-  std::span<const uint8_t> copy_letters;
+  Letters letters;         // without numbers
   std::span<Symbol> rare;  // those of the fields with the rare letter
   std::string_view plain;
   CopyFinder copy_finder;
 
  private:
   static size_t list_letters(Vectors cpu, Symbols& self, const Fields& fields, const Lexicon& lexicon);
-  static void put_plain(Symbols& self, const Fields& fields, const Lexicon& lexicon, std::span<const Copy> copies, size_t wordless);
+  static void put_plain(Symbols& self, const Fields& fields, std::span<const Copy> copies, size_t wordless);
 
   FieldFinder field_finder_;
+  Room<uint8_t> index_bits_;
   Room<uint32_t> wordless_;  // supply:8 | size:8 | start:16
   Room<uint32_t> rare_fields_;
   Room<Symbol> rare_room_;

@@ -1,5 +1,5 @@
-// The reverse of pack.cpp and symbols.cpp. One loop writes all words and separators, and leaves blanks for the
-// other bodies, which a second loop fills. So hardly a branch depends on the text.
+// The reverse of pack.cpp and symbols.cpp. The place of every field is worked out before any is written, so
+// that each kind of body has a loop of its own, with no branch that depends on the text.
 
 #include "base/borrowed.h"
 #include "text/model.h"
@@ -12,31 +12,15 @@ namespace {
 
 // How far past its end the packed text is read, before that is noticed.
 constexpr size_t kOverrunBytes = 256;
-
-// A body that is no word.
-struct Blank {
-  uint32_t from;  // in its supply
-  uint16_t field;
-  uint8_t supply;
-  uint8_t size;
-};
+// While copies count as empty, a place has the number of those before it in its high bits.
+constexpr unsigned kPlaceBits = 16;
 
 struct Workspace {
+  LaneCoder coder;
   Room<char> packed;
-  Room<Token> tokens;
-  Room<uint8_t> spelling;
+  Room<char> supplies;
   Room<uint8_t> copy_letters;
   Room<uint32_t> lists;
-  Room<Blank> blanks;
-  Room<Meaning> rare;
-  Room<char> supplies;
-  std::array<uint32_t, Meaning::kWord> used;
-};
-
-struct Letters {
-  std::span<Token> tokens;
-  std::span<uint8_t> spelling;
-  std::span<uint8_t> copies;
 };
 
 void require(bool holds) {
@@ -49,152 +33,187 @@ void require(bool holds) {
 // Turns a segment's letters and plain bits into text. All is inlined, so that members can live in registers.
 class TextBuilder {
  public:
-  TextBuilder(Vectors cpu, const Lexicon& lexicon, const Letters& letters, std::string_view plain, Workspace& space)
-      : cpu_(cpu), lexicon_(lexicon), letters_(letters), plain_(plain.data()), plain_end_(plain.end()), space_(space) {}
+  static constexpr size_t kLists = 7;
 
-  // Writes up to 128 bytes past the text, and returns its size and the bytes of plain bits.
-  std::pair<size_t, size_t> build(std::span<char> room) {
-    list_blanks();
-    const size_t size = lexicon_.has_copies ? write_words<true>(room) : write_words<false>(room);
-    fill_blanks(room.first(size));
-    return {size, plain_.taken_bytes()};
+  TextBuilder(Vectors cpu, const Lexicon& lexicon, const Letters& letters, std::string_view plain)
+      : cpu_(cpu), lexicon_(lexicon), letters_(letters), plain_(plain.data()), plain_end_(plain.end()) {}
+
+  // Writes up to 64 bytes past the text, and returns its size and the bytes of plain bits.
+  std::pair<size_t, size_t> build(std::span<char> room, char* supplies) {
+    most_bytes_ = std::min(room.size(), kMostSegmentBytes);
+    find_meanings();
+    list_spelled();
+    place_fields();
+    if (copies_end_ > copies_) place_copies();
+    require(2 * (copies_end_ - copies_) == letters_.counts[kCopyStream]);
+    char* const text = room.data();
+    const Word* const words = lexicon_.words.data();
+#pragma unroll 4
+    for (size_t at = 0; at < count_; ++at) {
+      std::memcpy(text + starts_[at], reinterpret_cast<const char*>(words) + bodies_[at], sizeof(Word));
+      std::memcpy(text + ends_[at], separators_ + at, kMostSeparatorBytes);
+    }
+    add_wordless(text, supplies);
+    for (const uint32_t copy : std::span(copies_, copies_end_)) {
+      const uint16_t field = copy;
+      cpu_.copy_short(text + (copy >> 16), ends_[field] - starts_[field], text + starts_[field]);
+    }
+    return {starts_[count_], plain_.taken_bytes()};
   }
 
  private:
-  uint64_t take_plain(unsigned bits) {
-    require(plain_.next_byte() <= plain_end_);
-    return plain_.take(bits);
-  }
+  uint32_t* list(size_t number) const { return letters_.fields + (number * (count_ + kSpareElements)); }
+  void check_plain() const { require(plain_.next_byte() <= plain_end_); }
 
-  // Where each spelled body ends, after a place for the start of the first.
-  std::span<const uint32_t> list_spelled() {
-    const std::span<uint8_t> spelling = letters_.spelling;
-    uint32_t* const first = places_ + letters_.tokens.size() + kSpareElements;
-    std::memset(std::to_address(spelling.end()), 0, 64);
-    uint32_t* end = first;
-    *end++ = -1;
-    for (uint32_t at = 0; at < spelling.size(); at += 64) {
-      const uint64_t bits = Window<uint64_t>(&spelling[at]).equal(kEndOfWord);
-      end = cpu_.list_places(&bits, 1, end, at);
-      require(end <= first + 1 + letters_.tokens.size());
-    }
-    return {first, end};
-  }
-
-  // Gives the token of each its size for an index, or if it is a copy, its place in the list.
-  void list_blanks() {
-    const std::span<Token> tokens = letters_.tokens;
-    store(0, std::to_address(tokens.end()));
-    uint32_t* marked_end = places_;
-    for (uint32_t at = 0; at < tokens.size(); at += kWidth)
-      marked_end = cpu_.compress(mask_of((load(&tokens[at]) & Automaton::kMarked) != 0), kCounting + at, marked_end);
-    const std::span<const uint32_t> all_spelled = list_spelled();
-    const uint32_t* spelled = all_spelled.data();
+  void find_meanings() {
     const Meaning* const meanings = lexicon_.meanings.data();
-    Meaning* rare = space_.rare.make(marked_end - places_);
-    Blank* const first = space_.blanks.make(marked_end - places_);
-    Blank* blank = first;
-    for (const uint32_t field : std::span(places_, marked_end)) {
-      const Meaning* meaning = meanings + (tokens[field] >> Automaton::kLetterShift);
-      const auto set_index = [&](uint16_t index) { std::memcpy(&tokens[field], &index, sizeof index); };
-      if (meaning->is_odd) [[unlikely]] {
-        if (meaning == meanings + kRareLetter) {
-          Symbol symbol(take_plain(Symbol::kKindBits));
-          symbol.separator = take_plain(8 * symbol.separator_bytes());
-          meaning = &(*rare++ = lexicon_.meaning_of(symbol));
-          set_index(take_plain(meaning->index_bits));
-          if (meaning->supply == Meaning::kWord) continue;
-        }
-        if (meaning->is_odd) {
-          set_index(blank - first);
-          *blank++ = Blank(0, field, Meaning::kCopied);
-          continue;
-        }
-      }
-      const uint32_t is_spelled = meaning->supply / Meaning::kSpelled;
-      const uint32_t taken = meaning->run_bytes + ((spelled[1] - spelled[0]) & -is_spelled);
-      const uint32_t size = taken - is_spelled;
+    uint32_t* rare_end = wordless_;
+    store(kRareLetter, bodies_ + count_);
+    for (uint32_t at = 0; at < count_; at += kWidth) {
+      const Vector letter = load(bodies_ + at);
+      store(cpu_.gather(meanings, letter), bodies_ + at);
+      store(cpu_.gather(&meanings->separator, 2 * letter), separators_ + at);
+      rare_end = cpu_.compress(mask_of((letter == kRareLetter) & (kCounting + at < count_)), kCounting + at,
+                               rare_end);
+    }
+    for (const uint32_t field : std::span(wordless_, rare_end)) {
+      check_plain();
+      Symbol symbol(plain_.take(Symbol::kKindBits));
+      separators_[field] = plain_.take(8 * symbol.separator_bytes());
+      bodies_[field] = lexicon_.meaning_of(symbol).body;
+    }
+  }
+
+  // Lists where each spelled body starts, and where one more would.
+  void list_spelled() {
+    uint8_t* const spelling = letters_.bytes[kSpellingStream];
+    std::memset(spelling + letters_.counts[kSpellingStream], 0, kWidth);
+    spelled_[0] = 0;
+    uint32_t* end = spelled_ + 1;
+    for (uint32_t at = 0; at < letters_.counts[kSpellingStream] && end <= spelled_ + count_; at += kWidth)
+      end = cpu_.compress(Window<uint16_t>(spelling + at).equal(kEndOfWord), kCounting + at + 1, end);
+    spelled_count_ = end - spelled_ - 1;
+    require(end[-1] == letters_.counts[kSpellingStream]);
+  }
+
+  // Leaves the offset of a word in each body.
+  void place_fields() {
+    const uint32_t* spelled = spelled_;
+    Vector all_sizes = 0;
+    for (uint32_t at = 0; at < count_; at += kWidth) {
+      const Vector meaning = load(bodies_ + at);
+      const Vector supply = meaning >> 28;
+      const Vector index_bits = meaning >> 24 & 15;
+      check_plain();
+      const Vector low = (meaning & UINT16_MAX) + low_bits(cpu_.take_bits(index_bits, plain_), index_bits);
+      const uint16_t is_spelled = mask_of(supply == Meaning::kSpelled);
+      const Vector spelled_size = cpu_.expand(is_spelled, load(spelled + 1) - load(spelled) - 1);
+      spelled += std::popcount(is_spelled);
+      const Vector size = supply == Meaning::kSpelled  ? spelled_size
+                          : supply < Meaning::kSpelled ? low
+                                                       : Vector(0);
+      all_sizes = __builtin_elementwise_max(all_sizes, size);
+      store(supply == Meaning::kWord ? low * sizeof(Word) : Vector(0), bodies_ + at);
+      store(supply == Meaning::kWord     ? Vector(UINT32_MAX)
+            : supply == Meaning::kCopied ? Vector(1U << kPlaceBits)
+                                         : size,
+            ends_ + at);
+      store(meaning >> 16 & 255, starts_ + at + 1);
+      wordless_end_ = cpu_.compress(mask_of(supply <= Meaning::kSpelled),
+                                    supply << 24 | size << 16 | (kCounting + at), wordless_end_);
+      copies_end_ = cpu_.compress(mask_of(supply == Meaning::kCopied), kCounting + at, copies_end_);
+    }
+    require(spelled == spelled_ + spelled_count_ && mask_of(all_sizes > kMostRunBytes) == 0);
+    const char* const last_quarters = reinterpret_cast<const char*>(lexicon_.words.data() + 1) - 4;
+    starts_[0] = 0;
+    Vector next = 0;
+    for (uint32_t at = 0; at < count_; at += kWidth) {
+      require(static_cast<uint16_t>(next[kWidth - 1]) <= most_bytes_);
+      const Vector given = load(ends_ + at);
+      const Vector size = given == UINT32_MAX ? cpu_.gather(last_quarters, load(bodies_ + at)) >> 24 : given;
+      const Vector separator_bytes = load(starts_ + at + 1);
+      next = running_sums(size + separator_bytes) + next[kWidth - 1];
+      store(next, starts_ + at + 1);
+      store(next - separator_bytes, ends_ + at);
+    }
+    require(static_cast<uint16_t>(starts_[count_]) <= most_bytes_);
+  }
+
+  // Lists each as where its source starts << 16 | its field.
+  void place_copies() {
+    uint32_t* const added = spelled_;  // by the copies before a place
+    const auto place_of = [&](uint32_t place) { return (place & UINT16_MAX) + added[place >> kPlaceBits]; };
+    const uint8_t* numbers = letters_.bytes[kCopyStream];
+    const size_t copies = std::min<size_t>(copies_end_ - copies_, letters_.counts[kCopyStream] / 2);
+    require(copies_ + copies == copies_end_);
+    for (size_t copy = 0; copy < copies; ++copy, numbers += 2) {
+      const uint32_t symbol = std::min(numbers[1] - kMostCopiedFields, Number::kSymbols - 1);
+      check_plain();
+      const uint32_t back = Number::value_of(symbol, plain_.take(Number::extra_bits_of(symbol)));
+      require(back <= copies_[copy] && numbers[0] < back);
+      const uint32_t from = place_of(starts_[copies_[copy] - back]);
+      const uint32_t size = place_of(ends_[copies_[copy] - back + numbers[0]]) - from;
       require(size <= kMostRunBytes);
-      spelled += is_spelled;
-      set_index(size);
-      uint32_t& used = used_[meaning->supply];
-      *blank++ = Blank(std::exchange(used, used + taken), field, meaning->supply, size);
+      added[copy + 1] = added[copy] + size;
+      copies_[copy] |= from << 16;
     }
-    blanks_ = {first, blank};
-    require(spelled == &all_spelled.back());
-  }
-
-  // Returns its size.
-  uint32_t place_copy(Blank& copy) {
-    require(letters_.copies.size() >= 2);
-    const uint32_t last = letters_.copies[0];
-    const uint32_t symbol = std::min(letters_.copies[1] - kMostCopiedFields, Number::kSymbols - 1);
-    letters_.copies = letters_.copies.subspan(2);
-    const uint32_t back = Number::value_of(symbol, take_plain(Number::extra_bits_of(symbol)));
-    require(back <= copy.field && last < back);
-    copy.from = places_[copy.field - back] & UINT16_MAX;
-    const uint32_t size = (places_[copy.field - back + last] >> 16) - copy.from;
-    require(size <= kMostRunBytes);
-    return copy.size = size;
-  }
-
-  template <bool kHasCopies>
-  size_t write_words(std::span<char> room) {
-    const Meaning* const meanings = lexicon_.meanings.data();
-    const Meaning* rare = space_.rare.get();
-    const Word* const words = lexicon_.words.data();
-    uint32_t* place = places_;
-    uint32_t at = 0;
-#pragma unroll 2
-    for (const Token token : letters_.tokens) {
-      const Meaning* meaning = meanings + (token >> Automaton::kLetterShift);
-      uint32_t index = token & UINT16_MAX;
-      if (meaning->is_odd) [[unlikely]] {
-        if (meaning == meanings + kRareLetter) meaning = rare++;
-        if (meaning->is_odd) index = kHasCopies ? place_copy(blanks_[index]) : 0;
-      }
-      const Word& word = words[meaning->first_word + index];
-      const uint32_t end = at + word.size();
-      std::memcpy(room.data() + at, &word, sizeof word);
-      std::memcpy(room.data() + end, &meaning->separator, kMostSeparatorBytes);
-      *place++ = kHasCopies ? end << 16 | at : at;
-      at = end + meaning->separator_bytes;
-      require(at <= room.size());
+    const uint32_t last = starts_[count_];
+    require(place_of(last) <= most_bytes_);
+    for (uint32_t at = 0; at < count_; at += kWidth) {
+      const Vector end = load(ends_ + at);
+      const Vector more = cpu_.gather(added, end >> kPlaceBits);
+      store((end & UINT16_MAX) + more, ends_ + at);
+      store((load(starts_ + at + 1) & UINT16_MAX) + more, starts_ + at + 1);
     }
-    return at;
   }
 
-  void fill_blanks(std::span<char> text) {
-    std::array<const char*, Meaning::kWord> supplies;
-    supplies[Meaning::kSpelled] = reinterpret_cast<const char*>(letters_.spelling.data());
-    supplies[Meaning::kCopied] = text.data();
-    char* characters = space_.supplies.make(text.size() + kSpareElements);
+  void add_wordless(char* text, char* supplies) {
+    std::array<uint32_t, kWidth> sizes;
+    Vector all_sizes = 0;
+    for (const uint32_t body : std::span(wordless_, wordless_end_))
+      all_sizes += Vector(body) >> 24 == kCounting ? Vector(body) & 0xff0000 : Vector(0);
+    store(all_sizes >> 16, sizes.data());
+    std::array<const char*, Meaning::kSpelled + 1> next;
+    next[Meaning::kSpelled] = reinterpret_cast<const char*>(letters_.bytes[kSpellingStream]);
 #pragma unroll
-    for (unsigned alphabet = 0; alphabet < kAlphabets; characters += used_[alphabet++]) {
+    for (unsigned alphabet = 0; alphabet < kAlphabets; supplies += sizes[alphabet++]) {
       const Radix& radix = kRadixes[alphabet];
-      require(used_[alphabet] / radix.group * radix.bits[radix.group] / 8 <= plain_end_ - plain_.next_byte());
-      take_run(alphabet, used_[alphabet], plain_, characters);
-      supplies[alphabet] = characters;
+      require(sizes[alphabet] / radix.group * radix.bits[radix.group] / 8 <= plain_end_ - plain_.next_byte());
+      take_run(alphabet, sizes[alphabet], plain_, supplies);
+      next[alphabet] = supplies;
     }
-    for (const Blank& blank : blanks_)
-      cpu_.copy_short(supplies[blank.supply] + blank.from, blank.size, text.data() + (places_[blank.field] & UINT16_MAX));
+    for (const uint32_t body : std::span(wordless_, wordless_end_)) {
+      const uint8_t size = body >> 16;
+      const char* const from = next[body >> 24];
+      next[body >> 24] = from + size + ((body >> 24) / Meaning::kSpelled);
+      cpu_.copy_short(from, size, text + starts_[body & UINT16_MAX]);
+    }
   }
 
   Vectors cpu_;
   const Lexicon& lexicon_;
-  Letters letters_;
+  const Letters letters_;
   BitReader plain_;
   const char* plain_end_;
-  Workspace& space_;
-  // By field: the end of its body << 16 | its start. Before that, and beyond, it has other lists.
-  uint32_t* const places_ = space_.lists.make(2 * (letters_.tokens.size() + kSpareElements));
-  std::span<Blank> blanks_;
-  std::array<uint32_t, Meaning::kWord>& used_ = space_.used = {};  // bytes of each supply
+  size_t most_bytes_ = 0;
+  const uint32_t count_ = letters_.counts[kFieldStream];
+  // By field.
+  uint32_t* const bodies_ = list(0);  // letters at first, and then their meanings
+  uint32_t* const separators_ = list(1);
+  uint32_t* const starts_ = list(2);
+  uint32_t* const ends_ = list(3);
+
+  uint32_t* const spelled_ = list(4);
+  size_t spelled_count_ = 0;
+  uint32_t* const wordless_ = list(5);  // supply:8 | size:8 | field:16
+  uint32_t* wordless_end_ = wordless_;
+  uint32_t* const copies_ = list(6);
+  uint32_t* copies_end_ = copies_;
 };
 
 inline auto build(Vectors cpu, const Lexicon& lexicon, const Letters& letters, std::string_view plain,
-                  std::span<char> room, Workspace& space) {
-  return TextBuilder(cpu, lexicon, letters, plain, space).build(room);
+                  std::span<char> room, char* supplies) {
+  return TextBuilder(cpu, lexicon, letters, plain).build(room, supplies);
 }
 
 #pragma clang attribute pop
@@ -205,25 +224,34 @@ uint32_t count_up_to(size_t most, ByteReader& packed) {
   return count;
 }
 
-// Returns the size of the segment's text.
+// Returns the size of the segment's text. It overwrites what it has read, and up to kMostSeedBytes before.
 size_t read_segment(const Model& model, ByteReader& packed, std::span<char> room, std::string* numbers,
                     Workspace& space) {
   constexpr size_t kMostNumberBytes = 256 << 10;
-  room = room.first(std::min(room.size(), kMostSegmentBytes));
-  const auto take = [&](Stream stream, size_t most, auto& list) {
-    const size_t count = count_up_to(most, packed);
-    const std::span letters(list.make(count + kSpareElements), count);
-    take_lanes(model.automata[stream], packed, letters);
-    return letters;
-  };
-  Letters letters{take(kFieldStream, room.size(), space.tokens), take(kSpellingStream, 2 * room.size(), space.spelling)};
-  if (model.lexicon.has_copies) letters.copies = take(kCopyStream, 2 * room.size(), space.copy_letters);
+  const size_t most_bytes = std::min(room.size(), kMostSegmentBytes);
+  Letters letters;
+  auto& [fields, spelling, copies, number_bytes] = letters.counts;
+  fields = count_up_to(most_bytes, packed);
+  spelling = count_up_to(most_bytes + fields, packed);
+  copies = model.lexicon.has_copies ? 2 * count_up_to(fields, packed) : 0;
   if (numbers != nullptr) {
-    numbers->resize(count_up_to(kMostNumberBytes, packed));
-    take_lanes(model.automata[kNumberStream], packed, std::span(reinterpret_cast<uint8_t*>(numbers->data()), numbers->size()));
+    number_bytes = count_up_to(kMostNumberBytes, packed);
+    numbers->resize(number_bytes + kSpareElements);
+    letters.bytes[kNumberStream] = reinterpret_cast<uint8_t*>(numbers->data());
   }
-  const auto [text_bytes, plain_bytes] = run_on_vectors<build>(model.lexicon, letters, packed.rest(), room, space);
-  packed.bytes(plain_bytes);
+  char* const supplies = space.supplies.make(spelling + most_bytes + (2 * kSpareElements));
+  letters.fields = space.lists.make(TextBuilder::kLists * (fields + kSpareElements));
+  letters.bytes[kSpellingStream] = reinterpret_cast<uint8_t*>(supplies);
+  letters.bytes[kCopyStream] = space.copy_letters.make(copies + kSpareElements);
+  std::array<char, kMostSeedBytes + 8> all_seeds;
+  const auto [lanes, seeds] = space.coder.take(model.automata, packed.rest(), letters, all_seeds.data());
+  if (numbers != nullptr) numbers->resize(number_bytes);
+  char* const plain = const_cast<char*>(lanes.end()) - seeds;
+  std::memcpy(plain, all_seeds.data(), seeds);
+  const auto [text_bytes, plain_bytes] =
+      run_on_vectors<build>(model.lexicon, letters, std::string_view(plain, packed.rest().end()), room,
+                            supplies + spelling + kSpareElements);
+  packed.bytes(lanes.size() + plain_bytes - std::min(plain_bytes, seeds));
   return text_bytes;
 }
 
@@ -232,7 +260,7 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> room
 void unpack_text(const Model& model, std::string_view packed, size_t most_bytes, std::string& text,
                  std::string& numbers) try {
   Borrowed<Workspace> space;
-  char* const copy = space->packed.make(packed.size() + kOverrunBytes);
+  char* const copy = space->packed.make(kMostSeedBytes + packed.size() + kOverrunBytes) + kMostSeedBytes;
   std::memset(copy + packed.copy(copy, packed.size()), 0, kOverrunBytes);
   ByteReader rest({copy, packed.size()});
   const size_t size = count_up_to(most_bytes, rest);

@@ -31,6 +31,12 @@ void gather(const void* base, Vector& at) {
   at = _mm512_i32gather_epi32(at, base, kScale);
 }
 inline void compress(uint16_t mask, Vector& all) { all = _mm512_mask_compress_epi32(all, mask, all); }
+inline void expand(uint16_t mask, Vector& all) { all = _mm512_mask_expand_epi32(all, mask, all); }
+inline void near_bits(const char* base, Vector& at) {
+  const Vector low = _mm512_permutexvar_epi32(at / 32, _mm512_loadu_si512(base));
+  const Vector high = _mm512_permutexvar_epi32(at / 32, Vector(_mm512_loadu_si512(base + 4)) << 1);
+  at = low >> at % 32 | high << ~at % 32;
+}
 inline void copy_short(const char* from, size_t size, char* to) {
   _mm512_mask_storeu_epi8(to, _bzhi_u64(UINT64_MAX, size), _mm512_loadu_si512(from));
 }
@@ -60,14 +66,16 @@ void gather(const void* base, Vector& at) {
   for (auto* half : {reinterpret_cast<__m256i*>(&at), reinterpret_cast<__m256i*>(&at) + 1})
     *half = _mm256_i32gather_epi32(static_cast<const int*>(base), *half, kScale);
 }
-// By mask, a byte each: the places of its bits.
+// By mask, a byte each: the places of its bits, and how many bits lie below each place.
 inline constexpr auto kShuffles = [] {
-  std::array<int64_t, 256> table{};
+  std::array<std::array<int64_t, 256>, 2> tables{};
   for (unsigned mask = 0; mask < 256; ++mask) {
-    for (unsigned bit = 8; bit-- > 0;)
-      if ((mask >> bit & 1) != 0) table[mask] = table[mask] << 8 | bit;
+    for (unsigned bit = 8; bit-- > 0;) {
+      if ((mask >> bit & 1) != 0) tables[0][mask] = tables[0][mask] << 8 | bit;
+      tables[1][mask] = tables[1][mask] << 8 | std::popcount(mask % (1U << bit));
+    }
   }
-  return table;
+  return tables;
 }();
 inline __m256i shuffled(const Vector& all, size_t first, int64_t places) {
   return _mm256_permutevar8x32_epi32(
@@ -76,9 +84,13 @@ inline __m256i shuffled(const Vector& all, size_t first, int64_t places) {
 }
 template <typename Element>
 void compress(uint8_t mask, const Vector& all, size_t first, Element* out) {
-  const auto some = __builtin_convertvector(VectorOf<uint32_t, 8>(shuffled(all, first, kShuffles[mask])),
+  const auto some = __builtin_convertvector(VectorOf<uint32_t, 8>(shuffled(all, first, kShuffles[0][mask])),
                                             VectorOf<Element, 8>);
   std::memcpy(out, &some, sizeof some);
+}
+inline void expand(uint16_t mask, Vector& all) {
+  all.hi = shuffled(all, std::popcount<uint8_t>(mask), kShuffles[1][mask >> 8]);
+  all.lo = shuffled(all, 0, kShuffles[1][mask & 255]);
 }
 }  // namespace avx2
 #pragma clang attribute pop
@@ -125,6 +137,23 @@ inline Vector running_sums(Vector sums) {
   sums += __builtin_shufflevector(sums, zeros, 16, 16, 1, 1, 16, 16, 5, 5, 16, 16, 9, 9, 16, 16, 13, 13);
   sums += __builtin_shufflevector(sums, zeros, 16, 16, 16, 16, 3, 3, 3, 3, 16, 16, 16, 16, 11, 11, 11, 11);
   return sums + __builtin_shufflevector(sums, zeros, 16, 16, 16, 16, 16, 16, 16, 16, 7, 7, 7, 7, 7, 7, 7, 7);
+}
+
+// Each value has 24 bits at most. Four at a time nearly always fit one write.
+inline void put_bits(Vector values, Vector bits, BitWriter& out) {
+  const auto wide_values = __builtin_bit_cast(VectorOf<uint64_t, 8>, values);
+  const auto wide_bits = __builtin_bit_cast(VectorOf<uint64_t, 8>, bits);
+  const auto pairs = (wide_values & UINT32_MAX) | wide_values >> 32 << (wide_bits & UINT32_MAX);
+  const auto pair_bits = (wide_bits & UINT32_MAX) + (wide_bits >> 32);
+  std::array fours = {pairs.even | pairs.odd << pair_bits.even, pair_bits.even + pair_bits.odd};
+  if (__builtin_reduce_or(fours[1] > 56) != 0) [[unlikely]] {
+    for (size_t i = 0; i < 8; ++i) out.put(pairs[i], pair_bits[i]);
+    return;
+  }
+  asm("" : "+m"(fours));  // loads are cheaper than taking the vectors apart
+#pragma unroll
+  for (size_t i = 0; i < 4; ++i)
+    out.put(reinterpret_cast<const uint64_t*>(&fours)[i], reinterpret_cast<const uint64_t*>(&fours)[4 + i]);
 }
 
 struct Vectors {
@@ -174,15 +203,39 @@ struct Vectors {
     return out;
   }
 
+  // The reverse of `compress`. Where the mask has no bit, the number is any.
+  Vector expand(uint16_t mask, Vector numbers) const {
+#ifdef __x86_64__
+    if (level == CpuLevel::kAvx512) return avx512::expand(mask, numbers), numbers;
+    if (level == CpuLevel::kAvx2) return avx2::expand(mask, numbers), numbers;
+#endif
+    Vector spread;
+#pragma unroll
+    for (size_t i = 0, taken = 0; i < kWidth; taken += mask >> i++ & 1) spread[i] = numbers[taken];
+    return spread;
+  }
+
+  // Takes so many bits for each number, 24 at most, and leaves others above them. It reads 68 bytes.
+  Vector take_bits(Vector bits, BitReader& in) const {
+    const Vector ends = running_sums(bits);
+    const char* const base = in.next_byte();
+    Vector at = ends + (in.bits_taken_of_next_byte() - bits);
+    in.skip(ends[kWidth - 1]);
+#ifdef __x86_64__
+    if (level == CpuLevel::kAvx512) return avx512::near_bits(base, at), at;
+#endif
+    return gather(base, at / 8) >> at % 8;
+  }
+
   // Copies 64 bytes at most, and changes no others. Both places must have 64.
   void copy_short(const char* from, size_t size, char* to) const {
 #ifdef __x86_64__
     if (level == CpuLevel::kAvx512) return avx512::copy_short(from, size, to);
 #endif
-    using Bytes = VectorOf<int8_t, 32>;
-    for (; size > 32; size -= 32, from += 32, to += 32) std::memmove(to, from, 32);
-    const auto counting = __builtin_bit_cast(Bytes, (kCounting.lo * 0x04040404) + 0x03020100);
-    const Bytes bytes = counting < Bytes(size) ? load_as<Bytes>(from) : load_as<Bytes>(to);
+    using Bytes = VectorOf<int8_t>;
+    for (; size > kWidth; size -= kWidth, from += kWidth, to += kWidth) std::memmove(to, from, kWidth);
+    const Bytes bytes =
+        __builtin_convertvector(kCounting, Bytes) < Bytes(size) ? load_as<Bytes>(from) : load_as<Bytes>(to);
     std::memcpy(to, &bytes, sizeof bytes);
   }
 
