@@ -29,7 +29,7 @@ constexpr size_t kStretchBytes = 2 << 10;
     for (size_t at = 0; at < words; ++at)
       count += std::popcount(bits[at] = text::Window<uint64_t>(&text[first + (64 * at)]).equal('\n'));
     require(count <= most);
-    out = cpu.list_places(bits.data(), words, out, first);
+    out = cpu.list_places<true>(bits.data(), words, out, first);
   }
   return out - ends;
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "base/cpu.h"
 #include "text/bits.h"
@@ -61,11 +62,6 @@ inline void copy_short(const char* from, size_t size, char* to) {
 
 #pragma clang attribute push(__attribute__((target("arch=x86-64-v3"))), apply_to = function)
 namespace avx2 {
-template <int kScale>
-void gather(const void* base, Vector& at) {
-  for (auto* half : {reinterpret_cast<__m256i*>(&at), reinterpret_cast<__m256i*>(&at) + 1})
-    *half = _mm256_i32gather_epi32(static_cast<const int*>(base), *half, kScale);
-}
 // By mask, a byte each: the places of its bits, and how many bits lie below each place.
 inline constexpr auto kShuffles = [] {
   std::array<std::array<int64_t, 256>, 2> tables{};
@@ -157,16 +153,18 @@ inline void put_bits(Vector values, Vector bits, BitWriter& out) {
 }
 
 struct Vectors {
-  // Four bytes from each of those elements on.
+  // Four bytes from each of those elements on. AVX2's own gathers are slower than this on AMD cores.
   template <typename Element>
   Vector gather(const Element* base, Vector at) const {
 #ifdef __x86_64__
     if (level == CpuLevel::kAvx512) return avx512::gather<sizeof(Element)>(base, at), at;
-    if (level == CpuLevel::kAvx2) return avx2::gather<sizeof(Element)>(base, at), at;
 #endif
+    Vector found;
+    asm("" : "+m"(at));  // loads are cheaper than taking the vector apart
 #pragma unroll
-    for (size_t i = 0; i < kWidth; ++i) at[i] = load_as<uint32_t>(base + at[i]);
-    return at;
+    for (size_t i = 0; i < kWidth; ++i)
+      found[i] = load_as<uint32_t>(base + reinterpret_cast<const uint32_t*>(&at)[i]);
+    return found;
   }
 
   // Appends those numbers that the mask names, and returns the list's end. It writes all sixteen places.
@@ -190,16 +188,25 @@ struct Vectors {
   }
 
   // The same for the places of the set bits.
+  template <bool kAreFew = false>
   uint32_t* list_places(const uint64_t* bits, size_t words, uint32_t* out, uint32_t start = 0) const {
 #ifdef __x86_64__
     if (level == CpuLevel::kAvx512 && __builtin_cpu_supports("avx512vbmi2"))
       return list_with_vbmi2(bits, words, out, start);
+    if (level != CpuLevel::kBase && !kAreFew) {
+      VectorOf<uint32_t, 8> first = start;
+#pragma unroll 8
+      for (const uint8_t mask : std::span(reinterpret_cast<const uint8_t*>(bits), 8 * words)) {
+        const auto places = load_as<VectorOf<uint8_t, 8>>(&avx2::kShuffles[0][mask]);
+        const auto some = __builtin_convertvector(places, VectorOf<uint32_t, 8>) + first;
+        std::memcpy(out, &some, sizeof some);
+        out += std::popcount(mask);
+        first += 8;
+      }
+      return out;
+    }
 #endif
-    for (uint32_t word = 0; word < words && level == CpuLevel::kBase; ++word)
-      out = list_bits(bits[word], start + (64 * word), out);
-    for (uint32_t at = 0; at < 64 * words && level != CpuLevel::kBase; at += kWidth)
-      out = compress(load_as<uint16_t>(reinterpret_cast<const char*>(bits) + (at / 8)),
-                     kCounting + start + at, out);
+    for (uint32_t word = 0; word < words; ++word) out = list_bits(bits[word], start + (64 * word), out);
     return out;
   }
 
@@ -232,10 +239,10 @@ struct Vectors {
 #ifdef __x86_64__
     if (level == CpuLevel::kAvx512) return avx512::copy_short(from, size, to);
 #endif
-    using Bytes = VectorOf<int8_t>;
-    for (; size > kWidth; size -= kWidth, from += kWidth, to += kWidth) std::memmove(to, from, kWidth);
-    const Bytes bytes =
-        __builtin_convertvector(kCounting, Bytes) < Bytes(size) ? load_as<Bytes>(from) : load_as<Bytes>(to);
+    using Bytes = VectorOf<int8_t, 32>;
+    for (; size > 32; size -= 32, from += 32, to += 32) std::memmove(to, from, 32);
+    const auto counting = __builtin_bit_cast(Bytes, (kCounting.lo * 0x04040404) + 0x03020100);
+    const Bytes bytes = counting < Bytes(size) ? load_as<Bytes>(from) : load_as<Bytes>(to);
     std::memcpy(to, &bytes, sizeof bytes);
   }
 
