@@ -72,6 +72,7 @@ BlockBuilder::BlockBuilder(std::shared_ptr<const KeyModel> model, BlockScale sca
 void BlockBuilder::start_block() {
   columns_.text.clear();
   columns_.numbers.clear();
+  known_fields_.clear();
   finished_weight_ += weight_;
   columns_.last_lcp = entries_ = weight_ = 0;
   least_lcp_ = UINT32_MAX;
@@ -167,7 +168,8 @@ void BlockBuilder::pack_columns() {
   }
   const size_t start = body_.size();
   const auto raw_bytes = static_cast<double>(columns_.text.size() + columns_.numbers.size());
-  text::pack_text(model_->codes().word_model(), columns_.text.view(), Padded(columns_.numbers.view()), body_);
+  text::pack_text(model_->codes().word_model(), columns_.text.view(), Padded(columns_.numbers.view()), body_,
+                  &known_fields_);
   const size_t model_bytes = body_.size() - start;
   const size_t losses = std::exchange(losses_, 0);
   general_share_ *= 0.999;

@@ -11,6 +11,7 @@
 #include "format/codec.h"
 #include "format/key_model.h"
 #include "tails/tail_column.h"
+#include "text/field_list.h"
 
 namespace prefixsort {
 
@@ -74,6 +75,9 @@ class BlockBuilder {
     weigh(0);
   }
 
+  // Whoever knows the fields of each entry's text may add them here, after the entry.
+  text::FieldList& known_fields() { return known_fields_; }
+
   size_t entries() const { return entries_; }
   bool empty() const { return entries() == 0; }
   // Of its heads, LCPs and counts, in order. A BlockIterator gives the same.
@@ -103,6 +107,7 @@ class BlockBuilder {
   double general_share_ = 0;        // of their size, that the general codec is thought to pack columns to
 
   BlockColumns columns_;
+  text::FieldList known_fields_;
   std::optional<TailColumnWriter> tails_;
   size_t entries_ = 0;
   uint32_t least_lcp_ = 0;

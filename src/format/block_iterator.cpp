@@ -51,13 +51,13 @@ BlockIterator::BlockIterator(std::shared_ptr<const KeyModel> model, Gives gives)
   if (const auto& code = model_->codes().tails) tails_.emplace(*code);
 }
 
-void BlockIterator::load(std::string_view stored_blocks, std::string_view base) {
+void BlockIterator::load(std::string_view stored_blocks, std::string_view base, text::FieldList* fields) {
   unload();
   ByteReader frame(stored_blocks);
   take_record<uint32_t>(frame);
   ByteReader body(frame.sized());
   const Padded tails = tails_ ? with_padding(body.sized(), tail_column_) : Padded();
-  unpack_columns(body);
+  unpack_columns(body, fields);
   const Extent extent = list_rows(base.size());
   if (tails_) tails_->open(tails, tails.empty() && gives_ == Gives::kHeads ? 0 : extent.tails);
 
@@ -76,10 +76,10 @@ void BlockIterator::load(std::string_view stored_blocks, std::string_view base) 
   show(first, lcp);
 }
 
-void BlockIterator::unpack_columns(ByteReader body) {
+void BlockIterator::unpack_columns(ByteReader body, text::FieldList* fields) {
   if (ByteReader(body).varint() != 0) {
     require(model_->codes().words.has_value());
-    text::unpack_text(model_->codes().word_model(), body.rest(), kMostBlockBytes, text_, numbers_);
+    text::unpack_text(model_->codes().word_model(), body.rest(), kMostBlockBytes, text_, numbers_, fields);
     return require(numbers_.size() <= kMostNumberBytes);
   }
   body.varint();

@@ -13,6 +13,10 @@
 
 namespace prefixsort {
 
+namespace text {
+class FieldList;
+}
+
 // Reads one block at a time, in any order of its entries. Loading decodes the heads, and a tail is decoded
 // only when its entry is wanted. Damage throws kCorrupt or gives wrong keys, but never overruns: checksums
 // are the caller's (verify_block).
@@ -27,8 +31,8 @@ class BlockIterator {
 
   // Moves to the first entry of the first of some stored blocks, and keeps no pointer into them or `base`
   // (see BlockBuilder::add). That entry's LCP is with the key at which the iterator stood, which may itself
-  // be the base: `load(block, entry().key)`.
-  void load(std::string_view stored_blocks, std::string_view base = {});
+  // be the base: `load(block, entry().key)`. For `fields`, see text::unpack_text.
+  void load(std::string_view stored_blocks, std::string_view base = {}, text::FieldList* fields = nullptr);
   // The same for blocks that follow each other, of which only the first needs `base`. False if there is none.
   bool load_next(std::optional<std::string_view> block, std::string_view base) {
     if (block) load(*block, entries_ == 0 ? base : entry_.key);
@@ -53,6 +57,7 @@ class BlockIterator {
   void move_to(size_t number);
 
   const Entry& entry() const { return entry_; }  // its key is padded (padded.h)
+  const KeyModel& model() const { return *model_; }
   void make_first() { entry_.lcp = 0; }
   size_t number() const { return number_; }
   size_t entries() const { return entries_; }
@@ -99,7 +104,7 @@ class BlockIterator {
   }
   void show_tail(const Row& row);
   Padded unpack_key(const Row& row);
-  void unpack_columns(ByteReader body);
+  void unpack_columns(ByteReader body, text::FieldList* fields);
   Extent list_rows(size_t base_bytes);
   void build_head(size_t number);
 

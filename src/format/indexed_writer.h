@@ -28,6 +28,7 @@ class IndexedWriter {
   }
   // See KeyFileWriter.
   void show_proven(std::function<void(const Entry&, BlockIterator&)> proven) { proven_ = std::move(proven); }
+  text::FieldList& known_fields() { return builder_.known_fields(); }
   // Packs and proves the block, if it has an entry. `store_block` must follow.
   void end_block();
   void store_block(uint64_t offset, std::string& out);

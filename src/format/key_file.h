@@ -66,6 +66,7 @@ class KeyFileWriter {
   // writer then proves only the heads, LCPs and counts by itself, and leaves the keys' digest to the caller.
   // `add` then takes a head for the key, if it comes with its packed tail.
   void show_proven(std::function<void(const Entry&, BlockIterator&)> proven);
+  text::FieldList& known_fields();  // see BlockBuilder
   // So that all entries so far are proven.
   void end_block();
   // In place of `add`, for version 5: a block that the file's model has packed, finished with its first

@@ -169,6 +169,8 @@ void KeyFileWriter::show_proven(std::function<void(const Entry&, BlockIterator&)
   state_->indexed->show_proven(std::move(proven));
 }
 
+text::FieldList& KeyFileWriter::known_fields() { return state_->indexed->known_fields(); }
+
 void KeyFileWriter::end_block() {
   if (!is_indexed_) return state_->add_block(block_);
   state_->indexed->end_block();  // whoever is shown its entries may add records meanwhile

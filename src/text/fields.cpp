@@ -78,11 +78,13 @@ inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
 
 }  // namespace
 
+void find_words(const Fields& fields, const Lexicon& lexicon) { run_on_vectors<look_up>(fields, lexicon); }
+
 Fields FieldFinder::find(std::string_view text, const Lexicon& lexicon) {
   const Cut cut = boundaries_.find(text);
   const Fields fields{cut, bodies_.make(cut.count + kSpareElements),
                       hashes_.make(cut.count + kSpareElements)};
-  run_on_vectors<look_up>(fields, lexicon);
+  find_words(fields, lexicon);
   for (const uint32_t identifier : boundaries_.identifiers()) {
     uint32_t& body = fields.bodies[identifier & UINT16_MAX];
     const bool is_word = (body >> kClassShift) % kMostClasses >= kFirstWordClass;

@@ -11,6 +11,9 @@ struct Fields : Cut {
   uint32_t* hashes;  // of the bodies' starts and sizes
 };
 
+// Fills the bodies and hashes. What is no word is taken for a number or as spelled, by its first byte.
+void find_words(const Fields& fields, const Lexicon& lexicon);
+
 class FieldFinder {
  public:
   // Takes kMostSegmentBytes at most. The fields last until the next call.

@@ -11,6 +11,7 @@
 
 #include "base/padded.h"
 #include "text/automaton.h"
+#include "text/field_list.h"
 #include "text/lexicon.h"
 #include "text/phrases.h"
 
@@ -33,11 +34,15 @@ struct Model {
 std::string train_model(std::string_view sample, std::string_view numbers, size_t most_bytes,
                         size_t piece_bytes);
 
-// Appends both, packed.
-void pack_text(const Model& model, std::string_view text, Padded numbers, std::string& out);
+// Appends both, packed. If `known` has the fields of all the text, which must then be padded, it is not
+// parsed.
+void pack_text(const Model& model, std::string_view text, Padded numbers, std::string& out,
+               FieldList* known = nullptr);
 
 // Replaces both. Throws kCorrupt, also if the text has over `most_bytes`, or gives wrong bytes for damage.
+// It fills `fields`, which must be empty, if they can be taken over and need at most twice the memory of the
+// text.
 void unpack_text(const Model& model, std::string_view packed, size_t most_bytes, std::string& text,
-                 std::string& numbers);
+                 std::string& numbers, FieldList* fields = nullptr);
 
 }  // namespace prefixsort::text

@@ -22,7 +22,8 @@ struct Workspace {
 
 }  // namespace
 
-void pack_text(const Model& model, std::string_view text, Padded numbers, std::string& out) {
+void pack_text(const Model& model, std::string_view text, Padded numbers, std::string& out,
+               FieldList* known) {
   std::call_once(*model.has_packed, [&] {
     model.lexicon.index_words();
     model.lexicon.index_symbols();
@@ -39,7 +40,11 @@ void pack_text(const Model& model, std::string_view text, Padded numbers, std::s
   }
   const size_t segment_bytes = 1 + (text.size() / (1 + (text.size() / kMostSegmentBytes)));
   for (size_t at = 0; at == 0 || at < text.size(); at += segment_bytes) {
-    symbols.assign(text.substr(at, segment_bytes), model.lexicon);
+    if (known != nullptr && known->text_bytes() == text.size() && text.size() < segment_bytes) {
+      symbols.take_over(Padded(text), *known, model.lexicon);
+    } else {
+      symbols.assign(text.substr(at, segment_bytes), model.lexicon);
+    }
     Letters& letters = symbols.letters;
     append_varint(out, letters.counts[kFieldStream]);
     append_varint(out, letters.counts[kSpellingStream]);

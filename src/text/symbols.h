@@ -11,6 +11,7 @@
 #pragma once
 
 #include "text/copies.h"
+#include "text/field_list.h"
 #include "text/lanes.h"
 
 namespace prefixsort::text {
@@ -40,6 +41,8 @@ class Symbols {
  public:
   // Takes kMostSegmentBytes at most.
   void assign(std::string_view text, const Lexicon& lexicon);
+  // The same for a text whose fields are known. It spoils their list.
+  void take_over(Padded text, FieldList& known, const Lexicon& lexicon);
 
   Letters letters;         // without numbers
   std::span<Symbol> rare;  // those of the fields with the rare letter
@@ -47,10 +50,16 @@ class Symbols {
   CopyFinder copy_finder;
 
  private:
-  static size_t list_letters(Vectors cpu, Symbols& self, const Fields& fields, const Lexicon& lexicon);
-  static void put_plain(Symbols& self, const Fields& fields, std::span<const Copy> copies, size_t wordless);
+  static size_t list_letters(Vectors cpu, Symbols& self, const Fields& fields, const uint32_t* nexts,
+                             const Lexicon& lexicon);
+  static void look_up_again(Vectors cpu, Symbols& self, Padded text, FieldList& known,
+                            const Lexicon& lexicon);
+  static size_t split_tokens(Vectors cpu, Symbols& self, const Fields& fields, const uint16_t* starts);
+  static void put_plain(Symbols& self, const Fields& fields, size_t text_bytes, std::span<const Copy> copies,
+                        size_t wordless);
 
   FieldFinder field_finder_;
+  Room<uint32_t> lists_;
   Room<uint8_t> index_bits_;
   Room<uint32_t> wordless_;  // supply:8 | size:8 | start:16
   Room<uint32_t> rare_fields_;

@@ -35,8 +35,14 @@ class TextBuilder {
  public:
   static constexpr size_t kLists = 7;
 
-  TextBuilder(Vectors cpu, const Lexicon& lexicon, const Letters& letters, std::string_view plain)
-      : cpu_(cpu), lexicon_(lexicon), letters_(letters), plain_(plain.data()), plain_end_(plain.end()) {}
+  TextBuilder(Vectors cpu, const Lexicon& lexicon, const Letters& letters, std::string_view plain,
+              FieldList* kept)
+      : cpu_(cpu),
+        lexicon_(lexicon),
+        letters_(letters),
+        plain_(plain.data()),
+        plain_end_(plain.end()),
+        kept_(kept) {}
 
   // Writes up to 64 bytes past the text, and returns its size and the bytes of plain bits.
   std::pair<size_t, size_t> build(std::span<char> room, char* supplies) {
@@ -44,6 +50,11 @@ class TextBuilder {
     find_meanings();
     list_spelled();
     place_fields();
+    if (kept_ != nullptr) {
+      uint16_t* const starts = kept_->starts();
+      for (size_t at = 0; at < count_; at += kWidth) store(load(starts_ + at), starts + at);
+      std::fill_n(starts + count_, 2 * kWidth, starts_[count_]);
+    }
     if (copies_end_ > copies_) place_copies();
     require(2 * (copies_end_ - copies_) == letters_.counts[kCopyStream]);
     char* const text = room.data();
@@ -71,6 +82,7 @@ class TextBuilder {
     store(kRareLetter, bodies_ + count_);
     for (uint32_t at = 0; at < count_; at += kWidth) {
       const Vector letter = load(bodies_ + at);
+      if (tokens_ != nullptr) store(letter << FieldList::kLetterShift, tokens_ + at);
       store(cpu_.gather(meanings, letter), bodies_ + at);
       store(cpu_.gather(&meanings->separator, 2 * letter), separators_ + at);
       rare_end = cpu_.compress(mask_of((letter == kRareLetter) & (kCounting + at < count_)), kCounting + at,
@@ -113,6 +125,13 @@ class TextBuilder {
                           : supply < Meaning::kSpelled ? low
                                                        : Vector(0);
       all_sizes = __builtin_elementwise_max(all_sizes, size);
+      if (tokens_ != nullptr) {
+        const Vector body = supply == Meaning::kWord
+                                ? (FieldList::kWordKind + index_bits) << FieldList::kKindShift |
+                                      low % (1U << FieldList::kKindShift)
+                                : supply << FieldList::kKindShift | size;
+        store(load(tokens_ + at) | (meaning >> 16 & 7) << FieldList::kSeparatorShift | body, tokens_ + at);
+      }
       store(supply == Meaning::kWord ? low * sizeof(Word) : Vector(0), bodies_ + at);
       store(supply == Meaning::kWord     ? Vector(UINT32_MAX)
             : supply == Meaning::kCopied ? Vector(1U << kPlaceBits)
@@ -195,6 +214,8 @@ class TextBuilder {
   const Letters letters_;
   BitReader plain_;
   const char* plain_end_;
+  FieldList* kept_;
+  uint32_t* const tokens_ = kept_ != nullptr ? kept_->tokens() : nullptr;
   size_t most_bytes_ = 0;
   const uint32_t count_ = letters_.counts[kFieldStream];
   // By field.
@@ -212,8 +233,8 @@ class TextBuilder {
 };
 
 inline auto build(Vectors cpu, const Lexicon& lexicon, const Letters& letters, std::string_view plain,
-                  std::span<char> room, char* supplies) {
-  return TextBuilder(cpu, lexicon, letters, plain).build(room, supplies);
+                  std::span<char> room, char* supplies, FieldList* kept) {
+  return TextBuilder(cpu, lexicon, letters, plain, kept).build(room, supplies);
 }
 
 #pragma clang attribute pop
@@ -226,7 +247,7 @@ uint32_t count_up_to(size_t most, ByteReader& packed) {
 
 // Returns the size of the segment's text. It overwrites what it has read, and up to kMostSeedBytes before.
 size_t read_segment(const Model& model, ByteReader& packed, std::span<char> room, std::string* numbers,
-                    Workspace& space) {
+                    Workspace& space, FieldList* kept = nullptr) {
   constexpr size_t kMostNumberBytes = 256 << 10;
   const size_t most_bytes = std::min(room.size(), kMostSegmentBytes);
   Letters letters;
@@ -248,9 +269,13 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> room
   if (numbers != nullptr) numbers->resize(number_bytes);
   char* const plain = const_cast<char*>(lanes.end()) - seeds;
   std::memcpy(plain, all_seeds.data(), seeds);
+  if (model.lexicon.has_copies || !model.phrases.empty() || room.size() >= kMostSegmentBytes ||
+      3 * fields > room.size())
+    kept = nullptr;
+  if (kept != nullptr) kept->extend(fields);
   const auto [text_bytes, plain_bytes] =
       run_on_vectors<build>(model.lexicon, letters, std::string_view(plain, packed.rest().end()), room,
-                            supplies + spelling + kSpareElements);
+                            supplies + spelling + kSpareElements, kept);
   packed.bytes(lanes.size() + plain_bytes - std::min(plain_bytes, seeds));
   return text_bytes;
 }
@@ -258,7 +283,7 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> room
 }  // namespace
 
 void unpack_text(const Model& model, std::string_view packed, size_t most_bytes, std::string& text,
-                 std::string& numbers) try {
+                 std::string& numbers, FieldList* fields) try {
   Borrowed<Workspace> space;
   char* const copy = space->packed.make(kMostSeedBytes + packed.size() + kOverrunBytes) + kMostSeedBytes;
   std::memset(copy + packed.copy(copy, packed.size()), 0, kOverrunBytes);
@@ -270,7 +295,7 @@ void unpack_text(const Model& model, std::string_view packed, size_t most_bytes,
   // Shortened text goes to the end, and grows from there towards the start.
   std::span left =
       short_bytes == 0 ? room.first(size) : room.first(size + Phrases::kSlackBytes).last(short_bytes);
-  left = left.subspan(read_segment(model, rest, left, &numbers, *space));
+  left = left.subspan(read_segment(model, rest, left, &numbers, *space, fields));
   while (!left.empty()) left = left.subspan(read_segment(model, rest, left, nullptr, *space));
   require(rest.done() && (short_bytes == 0 || model.phrases.expand(room, short_bytes) == size));
   text.resize(size);

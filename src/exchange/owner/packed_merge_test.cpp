@@ -37,6 +37,33 @@ TEST(PackedMerge, TakesBlocksFromFewOriginsOrFromGroupsOfMany) {
   }
 }
 
+// Twins part at any byte, so the merge's longer LCPs cut every kind of field at every place.
+TEST(PackedMerge, TakesOverFieldsThatAreCutAnywhere) {
+  const KeyCounts keys = generated_keys("urls", 300'000);
+  const auto model = model_of(keys);
+  ASSERT_FALSE(model->codes().word_model().lexicon.has_copies);
+  constexpr std::array<std::string_view, 5> kAlphabets = {"0123456789", "0123456789abcdef", "aZ09-_",
+                                                          "%2F/?&=", "x\xff\1 y"};
+  for (uint64_t seed = 0; seed < 9; ++seed) {
+    cpu_level = std::min(best_cpu_level(), static_cast<CpuLevel>(seed % 3));
+    std::mt19937_64 random(seed);
+    Origins origins(2 + (seed / 3));
+    for (const auto& [url, count] : keys) {
+      std::string key = url;
+      for (int left = 4; left > 0; --left) {
+        origins[random() % origins.size()][key] += 3;
+        const std::string_view alphabet = kAlphabets[random() % kAlphabets.size()];
+        std::string added(random() % (random() % 16 == 0 ? 150 : 4), 0);
+        for (char& byte : added) byte = alphabet[random() % alphabet.size()];
+        const size_t place = random() % (key.size() + 1);
+        key.replace(place, random() % 8 == 0 ? key.size() : 0, added);
+      }
+    }
+    expect_whole_merge(origins, model, seed);
+  }
+  cpu_level = best_cpu_level();
+}
+
 // Noise turns some blocks to text, so that lines with one head come both whole and as heads.
 TEST(PackedMerge, OrdersLinesWithOneHeadByTheirTails) {
   for (uint64_t seed = 0; seed < 40; ++seed) {

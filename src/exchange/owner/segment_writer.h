@@ -60,6 +60,8 @@ class SegmentWriter {
     file_.add<Padded>({key, lcp, options_.layout.unique() ? 1 : count}, packed_tail_);
     unproven_.emplace_back(count, std::exchange(is_covered_, false));
   }
+  text::FieldList& known_fields() { return file_.known_fields(); }
+  const KeyModel& model() const { return *options_.model; }
 
   // Completes `metadata` with the totals, edges and parts, and stores it. Does not sync.
   pb::SegmentMetadata finish(pb::SegmentMetadata metadata);

@@ -16,6 +16,7 @@
 #include "base/cpu.h"
 #include "exchange/owner/segment_writer.h"
 #include "exchange/packets.h"
+#include "text/field_list.h"
 
 namespace prefixsort {
 namespace {
@@ -74,7 +75,7 @@ size_t fan_in(std::span<const Input> inputs, uint64_t budget_bytes) {
 
 class SpillMerge::Tree {
  public:
-  explicit Tree(std::span<const Input> inputs) {
+  explicit Tree(std::span<const Input> inputs, bool hands_on_fields = false) {
     // Each group would hold two more copies of a long key.
     const bool in_groups =
         inputs.size() > kMostUngroupedInputs &&
@@ -92,6 +93,7 @@ class SpillMerge::Tree {
     }
     trailer_bytes_ =
         in_groups || (!inputs.empty() && inputs[0].position == kPositionFollows) ? sizeof(uint32_t) : 0;
+    hands_on_fields_ = hands_on_fields && !in_groups;
     fronts_.resize(positions_.size());
     losers_.resize(std::bit_ceil(positions_.size()));
     winner_ = build(1);
@@ -110,8 +112,16 @@ class SpillMerge::Tree {
     size_t key_lcp = 0;
     uint64_t count = 0;
     bool is_first = true;
+    text::FieldList& known_fields = out.known_fields();
+    self.hands_on_fields_ &=
+        !self.packed_.empty() && self.packed_[0]->blocks.keys.model().id() == out.model().id();
     for (size_t lcp = 0; self.winner_ != kExhausted;) {
       uint32_t position = 0;
+      text::FieldList::Line line;
+      if (const size_t input = input_of(self.winner_); self.hands_on_fields_) {
+        const Front& front = self.fronts_[input];
+        line = self.packed_[input]->fields.take_line(front.size - front.lcp + 1, front.size - key_lcp + 1);
+      }
       count += self.pop(lcp, position);
       out.add_source(position, is_first);
       const Padded key = self.key_.view();
@@ -123,6 +133,7 @@ class SpillMerge::Tree {
         if (byte_or_end(next, 0) <= byte_or_end(key, lcp)) fail_on_order();
       }
       out.add_key(key, std::exchange(key_lcp, lcp), std::exchange(count, 0));
+      known_fields.add(line);
     }
   }
 
@@ -146,6 +157,7 @@ class SpillMerge::Tree {
     PacketReader packets;
     Blocks& blocks;
     ByteBuffer records{0};  // of one block
+    text::FieldList fields;
   };
   // An input's current record, in half a cache line.
   struct alignas(32) Front {
@@ -161,17 +173,22 @@ class SpillMerge::Tree {
   std::string_view next_chunk(size_t input);
 
   // A block's first key may be stored with less than its LCP.
-  [[gnu::always_inline]] static std::string_view unpack_block(Packed& input, Padded last_key) {
+  [[gnu::always_inline]] static std::string_view unpack_block(Packed& input, Padded last_key,
+                                                              text::FieldList* spare) {
     const std::optional<std::string_view> block = input.packets.next_block();
     if (!block) return {};
     BlockIterator& keys = input.blocks.keys;
-    keys.load(*block, input.records.empty() ? input.blocks.lower_bound : last_key);
+    if (spare != nullptr) std::swap(input.fields, *spare);  // the last key's are still needed
+    input.fields.clear();
+    keys.load(*block, input.records.empty() ? input.blocks.lower_bound : last_key,
+              spare != nullptr ? &input.fields : nullptr);
     input.records.clear();
     const auto add = [&](const Entry& entry) __attribute__((always_inline)) {
       copy_text(Padded(entry.key),
                 KeyRecord::write_blank(entry.lcp, entry.count, entry.key.size(), input.records));
     };
     const uint32_t lcp = common_prefix(last_key, Padded(keys.entry().key));
+    input.fields.skip_bytes(int64_t{lcp} - keys.stored_entry(0).lcp);
     add({keys.entry().key.substr(lcp), lcp, keys.entry().count});
     for (size_t number = 1; number < keys.entries(); ++number) add(keys.stored_entry(number));
     return input.records.view();
@@ -266,6 +283,8 @@ class SpillMerge::Tree {
   std::vector<SpillBuffer::Reader> readers_;
   std::vector<std::unique_ptr<Packed>> packed_;  // in their place
   std::vector<std::unique_ptr<Group>> groups_;   // likewise
+  bool hands_on_fields_ = false;
+  text::FieldList spare_fields_;
   size_t trailer_bytes_ = 0;
   std::vector<Front> fronts_;
   std::vector<uint32_t> positions_;  // of those
@@ -281,7 +300,9 @@ struct SpillMerge::Tree::Group {
 
 // Whole records, or nothing at the input's end.
 std::string_view SpillMerge::Tree::next_chunk(size_t input) {
-  if (!packed_.empty()) return run_fastest<unpack_block>(*packed_[input], key_.view());
+  if (!packed_.empty())
+    return run_fastest<unpack_block>(*packed_[input], key_.view(),
+                                     hands_on_fields_ ? &spare_fields_ : nullptr);
   if (groups_.empty())
     return readers_[input].more() ? std::exchange(readers_[input].fields(), {}).rest() : "";
   Group& group = *groups_[input];
@@ -312,7 +333,9 @@ SpillMerge::SpillMerge(const std::vector<const SpillBuffer*>& buffers, Scratch& 
     inputs.clear();
     for (const SpillBuffer& keys : merged_) inputs.push_back({&keys});
   }
-  tree_ = std::make_unique<Tree>(inputs);
+  constexpr uint64_t kInputBytes = 384 << 10;  // a block's records and fields, at most
+  tree_ = std::make_unique<Tree>(
+      inputs, blocks != nullptr && earlier_passes_ == 0 && inputs.size() * kInputBytes <= budget_bytes);
 }
 
 SpillMerge::~SpillMerge() = default;
