@@ -8,6 +8,7 @@
 #include "delta/segment_seeker.h"
 #include "exchange/owner/owner_slice.h"
 #include "exchange/owner/range_summary.h"
+#include "format/block_builder.h"
 #include "format/key_model_codes.h"
 #include "targets.h"
 
@@ -29,7 +30,26 @@ void scan(auto&& cursor, size_t most = 300) {
     key.erase(cursor.entry().lcp).append(cursor.entry().key.substr(cursor.entry().lcp));
 }
 
+// As an owner's merge does, with LCPs that are longer by any number of bytes.
+void take_over_fields(const Model& model, std::string_view block, std::string_view base) {
+  BlockIterator keys(model, BlockIterator::Gives::kHeads);
+  text::FieldList fields;
+  keys.load(block, base, &fields);
+  if (fields.size() == 0) return;
+  text::FieldList known;
+  BlockColumns columns;
+  for (size_t number = 0; number < keys.entries(); ++number) {
+    const std::string_view suffix = keys.stored_entry(number).key;
+    const std::string_view kept = suffix.substr(checksum(suffix) % (suffix.size() + 1));
+    columns.add(0, kept, 1, false);
+    known.add(fields.take_line(suffix.size() + 1, kept.size() + 1));
+  }
+  std::string packed;
+  text::pack_text(model->codes().word_model(), columns.text.view(), {}, packed, &known);
+}
+
 void read_block(const Model& model, std::string_view block, std::string_view key) {
+  succeeds([&] { take_over_fields(model, block, key); });
   for (const auto gives : {BlockIterator::Gives::kHeads, BlockIterator::Gives::kKeys}) {
     BlockIterator keys(model, gives);
     if (!succeeds([&] { keys.load(block, key); })) continue;
