@@ -29,8 +29,8 @@ class FieldList {
   size_t size() const { return tokens_.size() / sizeof(uint32_t); }
   size_t text_bytes() const { return text_bytes_; }
   // 32 more of each may be read and written.
-  uint32_t* tokens() const { return std::bit_cast<uint32_t*>(tokens_.view().data()); }
-  uint16_t* starts() const { return std::bit_cast<uint16_t*>(starts_.view().data()); }
+  uint32_t* tokens() const { return reinterpret_cast<uint32_t*>(const_cast<char*>(tokens_.view().data())); }
+  uint16_t* starts() const { return reinterpret_cast<uint16_t*>(const_cast<char*>(starts_.view().data())); }
 
   void clear() {
     tokens_.clear();
