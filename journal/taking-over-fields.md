@@ -14,7 +14,7 @@ On Zen 3, for the text of sorted keys in pieces of 4 KB. `urls` has medians of t
 | [32 vector lanes](vector-model.md) | 183.3, 37.1 | 180, 82 | 98, 37 | |
 | The same with loads in place of AVX2's gathers | the same | 173, 77 | 89, 33 | Yes |
 | At most 48 states, so that tables fit the cache; one run | 183.5, 37.7 | 180, 76 | 98, 34 | No |
-| Huffman codes in four scalar lanes (HUFFMAN; only `src/text` builds there) | 185.9, 38.1 | 153, 64 | 98, 36 | No |
+| Huffman codes in four scalar lanes (7c99e732; only `src/text` builds there) | 185.9, 38.1 | 153, 64 | 98, 36 | No |
 
 With AVX-512 the scalar lanes unpacked `urls` in 70 ns against 50. That gathers or the small cache made AMD cores slow was a wrong guess: they explain a tenth.
 
