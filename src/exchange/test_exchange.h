@@ -175,6 +175,9 @@ class TestExchange {
     RangePull range(channel, budget, options.packing, sources.size());
     range.settle_order(options.bounds);
     settled();
+    return merge(range, covers);
+  }
+  Pulled merge(RangePull& range, const Ids& covers = {}) {
     const Path segment = folder.new_path();
     const Path recovery = folder.new_path();
     RecoveryWriter recovery_writer(File::create(recovery), source_set, covers, options.packing.model);

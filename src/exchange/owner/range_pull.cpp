@@ -30,6 +30,7 @@ void RangePull::settle_order(const Bounds& bounds) {
     replies_[at] = std::move(reply);
     ++whole_slices_;
   };
+  whole_slices_ = std::erase_if(heads.positions, [&](size_t at) { return !replies_[at].empty(); });
   run_step(channel_, scratch_, heads);
   lower_bound_ = bounds.from;
   if (whole_slices_ == slices_.size() && can_merge_blocks()) return;
@@ -44,7 +45,7 @@ void RangePull::settle_order(const Bounds& bounds) {
   for (bool any_tied = true; std::exchange(any_tied, false);) {
     merge_open_heads();
     SliceStep more{.step = pb::SliceRequest::MORE};
-    for (const size_t at : heads.positions) {
+    for (size_t at = 0; at < slices_.size(); ++at) {
       if (!slices_[at].end_round()) continue;
       any_tied = true;
       if (slices_[at].incomplete()) more.positions.push_back(at);

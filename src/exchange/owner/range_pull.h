@@ -20,6 +20,9 @@ class RangePull {
   RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
             std::function<MemoryLoan()> borrow = {});
 
+  // By position, the slices that have come whole, until all have answered. One that is filled in beforehand
+  // is not asked for.
+  std::deque<SpillBuffer>& whole_replies() { return replies_; }
   // Fetches heads, and more of the tied ones, until the order is final. `bounds` must outlive this.
   void settle_order(const Bounds& bounds);
   unsigned tie_rounds() const { return tie_rounds_; }

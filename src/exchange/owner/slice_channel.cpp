@@ -54,9 +54,10 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     conversation.reply.seal();
     conversation.whole = reply.whole();
     received_bytes += reply.packet().size();
+    const bool stays_packed = conversation.whole && step.step == pb::SliceRequest::HEADS;
     if (conversation.asks || reply.more()) {
       channel.start(position, next_request(conversation, pb::SliceRequest::NEXT_PACKET), counter);
-    } else if (--left > 0 && received_bytes <= kUnpackedEarlyBytes) {
+    } else if (--left > 0 && (stays_packed || received_bytes <= kUnpackedEarlyBytes)) {
       take(position);
     }
   }

@@ -146,6 +146,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   unpaid_ = base_is_away_ = false;
   unable_holder_ = kNoNode;
   if (job_.awaits_removals() || source_set == nullptr) return start_checks();
+  hand_back(*source_set);
   hand_out(*source_set);
   hand_out_updates(*source_set);
   start_checks();

@@ -93,6 +93,7 @@ class Scheduler {
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
   NodeId choose_recovery_target(uint32_t number, NodeId owner);
+  void hand_back(const SourceSet& source_set);
   void hand_out(const SourceSet& source_set);
   std::vector<NodeId> owners(unsigned slots) const;
   unsigned update_slots(const SourceSet& source_set) const;
@@ -149,7 +150,8 @@ class Scheduler {
   NodeId unable_holder_ = kNoNode;  // or for a copy, since this one's disk has failed it
   int64_t began_ms_ = job_.now_ms();
   CopyChecks checks_{job_.world, job_.record.spec().merge()};
-  std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read
+  std::set<uint32_t> unchecked_;        // ranges that rest on copies of the base which have yet to be read
+  std::map<uint32_t, NodeId> stopped_;  // ranges that lost an origin. That node has kept their other slices
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
   std::list<Work> work_;                                             // the oldest first

@@ -65,10 +65,22 @@ void Scheduler::stop_waiting_for(NodeId origin) {
     if (!work.is_attempt || !job_.world.up(work.node)) continue;
     // A straggler's own ranges may no longer need its keys.
     if (work.node == origin) call_off(work);
+    if (work.node != origin && !plan_.uses_base()) stopped_.try_emplace(work.range, work.node);
     owners.insert(work.node);
   }
   for (const NodeId owner : owners)
     job_.commands.emplace_back(owner).request.mutable_cancel()->add_needing(origin);
+}
+
+void Scheduler::hand_back(const SourceSet& source_set) {
+  std::erase_if(stopped_, [&](const auto& stopped) {
+    const auto [number, owner] = stopped;
+    const Range& range = ranges_[number];
+    if (!pending_.contains(range.turn)) return range.is_safe;
+    if (may_own(owner) && job_.picker.rested(owner) && start_attempt(number, owner, source_set))
+      pending_.erase(range.turn);
+    return true;
+  });
 }
 
 Ids Scheduler::lost_ranges(NodeId doubted) const {

@@ -37,6 +37,39 @@ pb::SliceRequest opening_of(const pb::RunRange& command) {
   return opening;
 }
 
+// Goes on from the slices of a stopped attempt, and leaves its own if it is stopped too.
+void settle_order(NodeContext& node, uint64_t job, const pb::RunRange& command, const Bounds& bounds,
+                  RangePull& pull, AttemptBudget& budget) {
+  // Those replies also say what the origins have left out.
+  if (command.uses_base() || !command.listed().chunks().empty()) return pull.settle_order(bounds);
+  const Ids sources = to_ids(command.source_set());
+  const std::pair name(command.plan_epoch(), command.range());
+  const auto all = node.kept_slices.of(job);
+  std::deque<SpillBuffer>& replies = pull.whole_replies();
+  std::unique_lock lock(all->mutex);
+  auto earlier = all->value.extract(name);
+  lock.unlock();
+  for (size_t at = 0; earlier && at < sources.size(); ++at)
+    budget.take_over(earlier.mapped()->get(sources[at], replies[at]));
+  earlier = {};
+  try {
+    pull.settle_order(bounds);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kCancelled || command.race()) throw;
+    auto kept = std::make_unique<KeptSlices>(node.buffers);
+    try {
+      for (size_t at = 0; at < replies.size(); ++at) {
+        if (!replies[at].empty()) kept->add(sources[at], replies[at]);
+      }
+      lock.lock();
+      all->value[name].swap(kept);
+      lock.unlock();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): they can be fetched again
+    }
+    throw;
+  }
+}
+
 // Notes in `outcome` what it has made, and whom it had trouble with.
 void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                AttemptBudget& budget, pb::RangeOutcome& outcome) {
@@ -60,7 +93,7 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
     RangePull pull(channel, node.buffers, packing, source_set.size(),
                    std::bind_front(borrow_from_sort, std::ref(node)));
     const int64_t started_ms = steady_ms();
-    pull.settle_order(bounds);
+    settle_order(node, job, command, bounds, pull, budget);
     const int64_t settled_ms = steady_ms();
     std::optional<RecoveryWriter> recovery_writer;
     if (command.has_recovery_target() && !command.has_update()) {
