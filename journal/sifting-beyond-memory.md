@@ -35,3 +35,28 @@ at 256 layers, or when its records have become very small.
 A holder must decode and hash its whole range to find the dropped keys. If a kept hash said which block its key is in, it could seek.
 
 At 128 the nodes spent 46 to 53 s more after that commit. The first night had cut 416 parts, and the next two nights split them into 1,114, whose pieces are then rewritten.
+
+## A lighter second reading
+
+The second reading took every key's checksum again, and on tmpfs each reading read its files twice. But the sum of hashes already proves that the base, less the dropped keys and with the fetched ones, is the first reading's keys.
+So the first reading now gives the totals and the files' digests, and the second only counts lines.
+
+CPU seconds to commit, for 1 GB on 64 MiB with 2% added and 1% dropped. Single runs, side by side:
+
+| | `urls` | `captures` |
+|---|---|---|
+| 0.7.0: a first night; a rewritten one | 14.8; 11.4 | 15.8; 7.7 |
+| Rewritten, before | 6.9 | 3.9 |
+| After, with other changes of that time | 6.0 | 3.4 |
+| Over 0.7.0's first night | **0.40** | **0.21** |
+
+By itself the change took `urls` from 7.6 to 6.4 s. At 128 times memory the night took 50 s, which is 0.49 of the first night in the table above, at another load.
+
+| Tried | Result |
+|---|---|
+| Hashing each key alone, with AES inlined and NH in 64-byte vectors, so that a holder need not copy its keys into batches (326b4547, on the branch `deep-inline-aes`) | 7.04 s for 7.06 |
+
+**The roofline.** By the profile, one read, finding the lines, the files' digest, a checksum, a hash and a probe take about 1.3 s a GB of `urls`. The holders must decode and hash the table once, which takes 1.4 s, since a change of 3% touches every block.
+That is 0.18 of 0.7.0's first night. The join on disk and the second reading add about 1.3 s, and the rest is flat.
+
+Kept hashes still take 16 bytes a key, since a digest that stands for a key must have 128 bits, and 0.7 to 1.3 s a GB after a first night.

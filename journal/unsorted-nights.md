@@ -24,7 +24,7 @@ The sort itself is a seventh. Even an origin that cost nothing would leave 42%.
 
 ## Two ways that do not sort
 
-`bench/unsorted_nights.cpp` times an origin alone, on 4.4 million keys and 640 ranges, with the product's reader, hash and packets.
+`bench/unsorted_nights.cpp` (last in 6085cb1e) times an origin alone, on 4.4 million keys and 640 ranges, with the product's reader, hash and packets.
 
 - **Binned.** Each key's range is found among the base's splitters, and the key is appended to that range's blocks. Fingerprints go as now.
 - **Kept.** The origin keeps last night's hashes, drops the keys that it finds among them, and sorts the rest.
@@ -119,7 +119,7 @@ The table in memory has only 39 bits of a hash beyond its place. A sum of the wh
 | **Sifted**, which sorts unless nine in ten keys are known | 155 (120-201) | 445 (338-477) | 374 (307-396) |
 
 In the last two columns, sifted and sorted are the same code but for a look at a sixteenth of the input, so their difference shows the noise. At a lower load, 18 million keys that stay took 296, 327 and 124.
-**Sifted is kept.** Binned would gain up to a fifth of the origin's part on moved nights, but every fallback and every reader of runs would need a second form. It stays in `bench/unsorted_nights.cpp`.
+**Sifted is kept.** Binned would gain up to a fifth of the origin's part on moved nights, but every fallback and every reader of runs would need a second form.
 
 ### The whole night
 
