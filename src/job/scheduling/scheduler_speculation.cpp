@@ -65,7 +65,7 @@ void Scheduler::stop_waiting_for(NodeId origin) {
     if (!work.is_attempt || !job_.world.up(work.node)) continue;
     // A straggler's own ranges may no longer need its keys.
     if (work.node == origin) call_off(work);
-    if (work.node != origin && !plan_.uses_base()) stopped_.try_emplace(work.range, work.node);
+    if (!job_.world.up(origin) && !plan_.uses_base()) stopped_.try_emplace(work.range, work.node);
     owners.insert(work.node);
   }
   for (const NodeId owner : owners)
