@@ -15,11 +15,9 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <memory>
 
 #include "base/cpu.h"
 #include "strings/lcp.h"
-#include "strings/sort_starts.h"
 #include "strings/sort_words.h"
 
 namespace prefixsort {
@@ -97,7 +95,7 @@ class KeySorter {
   // All that a word can need.
   void fetch(size_t offset) const {
     __builtin_prefetch(text_ + offset);
-    __builtin_prefetch(text_ + offset + KeyStart::kBytes);
+    __builtin_prefetch(text_ + offset + kMostSkippedBytes + kWordBytes);
   }
 
   [[gnu::always_inline]] void sort_pair(KeyRef& left, KeyRef& right, size_t depth) const {
@@ -185,38 +183,8 @@ class KeySorter {
     }
   }
 
-  [[gnu::always_inline]] void refine_by_starts(std::span<KeyRef> keys, size_t depth) const {
-    struct Room : StartSorter {
-      std::array<KeyRef, kMostKeys> keys;
-    };
-    thread_local const auto its_room = std::make_unique_for_overwrite<Room>();
-    Room& room = *its_room;
-    for (bool may_skip = true;; may_skip = false, depth = shared_depth(keys, depth)) {
-      const KeyStart first(text_ + keys[0].offset + depth, keys[0].length - depth);
-      size_t shared = SIZE_MAX;
-      for (size_t i = 0; i < keys.size(); ++i) {
-        fetch(depth + keys[std::min(i + kAheadKeys, keys.size() - 1)].offset);
-        room.keys[i] = keys[i];
-        room.starts[i] = KeyStart(text_ + keys[i].offset + depth, keys[i].length - depth);
-        shared = std::min(shared, first.shared_bytes(room.starts[i]));
-      }
-      if (shared <= KeyStart::kBytes || !may_skip) break;
-    }
-    const uint16_t* const order = room.sort(keys.size());
-    keys[0] = {room.keys[order[0]].offset, room.keys[order[0]].length, keys[0].word};
-    for (size_t i = 1; i < keys.size(); ++i) {
-      const KeyRef& key = room.keys[order[i]];
-      const size_t shared = room.starts[order[i]].shared_bytes(room.starts[order[i - 1]]);
-      const size_t length = std::min(key.length, keys[i - 1].length);
-      const size_t lcp = std::min(length, depth + shared);
-      const uint64_t is_tied = lcp > depth + KeyStart::kBytes ? 1 : 0;
-      keys[i] = {key.offset, key.length, lcp + (computed(is_tied) * (kTied - 1))};
-    }
-  }
-
   // Orders keys that agree on `depth` bytes by their first word that differs.
   [[gnu::always_inline]] void refine(std::span<KeyRef> keys, size_t depth) const {
-    if (keys.size() <= StartSorter::kMostKeys) return refine_by_starts(keys, depth);
     const uint64_t first_lcp = keys[0].word;
     Words words = load_words(keys, depth);
     if (!words.differ) {
