@@ -82,4 +82,42 @@ The exchange has got shorter, but each round that needs all nodes still waits ou
 
 **Why the rest misses.** A lost node of 16 has a sixteenth of the finished ranges and a sixteenth of their keys' first copies. Sending those again, with the open ranges, is 60 to 80 MB beside the job's 490, which is 1.14 by itself.
 A silent node adds the 3 to 4 s until the job does without it, and a leader the 4 s of its lease. Open ranges go on pulling from the other origins meanwhile, but are then dropped whole.
-A range that replaced one source and kept its other slices would turn those seconds into work. That was not built.
+A range that replaced one source and kept its other slices would turn those seconds into work. The next section has that.
+
+## Keeping the other slices
+
+An attempt that is stopped now writes the slices that came whole to a scratch file. If their origin is down, the leader hands such ranges back to the same owners, which ask only for what is new.
+Slices that go by heads are not kept, so this does little for CDX lines.
+
+Single runs on 2 GB of `urls`, with the fault at 90%. Seconds are until `job wait` returns, and MB are the kernel's.
+
+| | Before (6085cb1e), at a load of 20 | After, at a load of up to 100 |
+|---|---|---|
+| No fault | 53.5 s, 368 MB | 55.8 s |
+| Killed | 1.14, 415 MB | 1.14, 414 MB |
+| Paused | 1.22, 433 MB | 1.18, 414 MB |
+| Cut off | | 1.18, 416 MB |
+| The leader killed | 1.20, 430 MB | 1.18, 419 MB |
+| The leader paused | 1.22, 431 MB | 1.18, 414 MB |
+| The leader cut off | | 1.18, 414 MB |
+| The leader slowed | 1.25, 432 MB | 1.15, 410 MB |
+
+A silent node now costs the bytes of a killed one. Those are worth 2.5 s, but only about 1 s was gained from fault to commit, since the last ranges end unevenly. **1.15 is still missed.**
+Keeping slices without handing their ranges back saved nothing.
+
+Handing ranges back for an origin that is only slow sent 17 MB less, but took 66 to 70 s, against 61 to 64 without. The cause was not found, so it is not done.
+With that rule no fault took 55.0 s, a slowed follower 66.7 and a paused one 66.2. The table was taken before it.
+
+## Rolling pauses cost a pause for each round
+
+On 28 nodes at 4 Mbit/s they took 62.5, 63.4 and 70.6 s over 46.1, or 1.36 to 1.53. The guess was that owners wait for the paused origin. They hardly do: links are 69% full in place of 76%.
+A trace of the leader's calls showed seven rounds that need every node. Each begins as one pause ends, and so waits out all of the next.
+
+| Round | Seconds |
+|---|---|
+| Listing the files; listing them again | 2.0; 2.0 |
+| Reading the input; sampling | 2.2; 1.9 |
+| Vouching for files before the commit | 1.6 |
+| The last count; counting again, after a race | 1.7; 1.8 |
+
+That is 13 of the 17 s, and 1.25 needs three rounds fewer. Reading could begin during the second listing, and the two counts come after the verdict, so only the report need wait for them. Neither was built.
