@@ -30,8 +30,11 @@ One build, with and without the early opening, in turns. Four nodes of one core 
 |---|---|---|---|---|
 | At the end | 0.91 | 1.10 | 8.17 (8.13-8.72) | 0.1387 |
 | At half | 0.64 | 1.05 | 8.26 (8.24-8.53) | 0.1387 |
+| At the end, and one node shares its core with a busy loop | 1.38 | 1.60 | 9.13 (9.08-9.74) | 0.1387 |
+| At half, likewise | 0.70 | 1.10 | 9.05 (9.00-9.12) | 0.1387 |
 
-**On equal nodes it gains nothing.** Among four nodes the plan took only 0.09 s, and a node's link still idles while that node reads.
+**The commit is no sooner here.** Among four nodes the plan took only 0.09 s, and a node's link still idles while that node reads.
+A slow node's link has as much to send afterwards, however early the others start.
 It is meant for wide clusters whose readers differ, where it has not been timed by itself.
 
 ## A quicker sort of buckets
