@@ -46,3 +46,11 @@ going back to a link after one lucky ping.
 `cold-paths` has 64 nodes drop each other's packets for 1.5 s from the first. The job took 33.7 s before, 24.5 s with the race, and 28.3 s with the last row
 (12.4 s on warm paths; load 150 to 420, so these say only that it did no harm). About 4 of a node's 60 links were relayed for a moment. With no fault on crowded links,
 15 of 4,032 were. None of this has run on a real network of that kind.
+
+## A relay that fails once the link is back
+
+`leased_cut_off_on_three` cuts one machine off a second after another has returned. For a moment after a cut heals, its old connections are silent, so calls go round. Those that were
+open when the relay was cut off waited out their 10 s, although the direct link worked again. By then the leader had given up its term, and no other could be chosen without the absent keeper.
+
+Now a node releases its calls to a silent relay if one of them no longer needs it.
+None of four runs passed before this change, and three of four after it. The fourth had another cause, which is still open: the returned keeper was on record as out, and 1.8 s was too soon for it to count again.

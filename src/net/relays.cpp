@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 #include <utility>
 
 #include "base/clock.h"
@@ -87,7 +88,7 @@ void Relays::call(NodeId peer, std::string request, CallOptions options, Network
     return call_directly(peer, std::move(request), options, std::move(done));
   }
   const std::pair name(peer, ++last_call_);
-  open_[name] = std::move(done);
+  open_[name] = {relay, std::move(done)};
   const std::string envelope =
       envelop(request, Kind::kDeliver, options_.self.node, options_.self.incarnation);
   call_through(relay, peer, envelope, options, [=, this](Reply reply) {
@@ -98,7 +99,7 @@ void Relays::call(NodeId peer, std::string request, CallOptions options, Network
       search(peer, true);
       reply.rerouted = true;
     }
-    if (const auto call = open_.extract(name)) call.mapped()(std::move(reply));
+    if (const auto call = open_.extract(name)) call.mapped().done(std::move(reply));
   });
 }
 
@@ -240,7 +241,7 @@ bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
 void Relays::abandon(NodeId peer) {
   for (auto at = open_.lower_bound({peer, 0}); at != open_.end() && at->first.first == peer;) {
     const auto call = open_.extract(at++);
-    call.mapped()({.error = Error(Fault::kUnreachable, fmt::format("gave up on node {}", peer))});
+    call.mapped().done({.error = Error(Fault::kUnreachable, fmt::format("gave up on node {}", peer))});
   }
 }
 
@@ -258,6 +259,16 @@ void Relays::tick(int64_t now_ms) {
     const std::lock_guard lock(mutex_);
     route.relays.clear();
   }
+  release_stranded_calls();
+}
+
+// Their link works again, and their relay has fallen silent. They would otherwise wait out their time.
+void Relays::release_stranded_calls() {
+  std::set<NodeId> former_relays;
+  for (const auto& [name, call] : open_)
+    if (!relays_to(name.first)) former_relays.insert(call.relay);
+  for (const NodeId relay : former_relays)
+    if (links_.silent_since(relay, INT64_MAX)) links_.release_calls(relay);
 }
 
 }  // namespace prefixsort

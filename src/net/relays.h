@@ -50,7 +50,12 @@ class Relays {
     int64_t since_ms = 0;      // calls have gone round
     int64_t next_look_ms = 0;  // at the link
   };
+  struct OpenCall {
+    NodeId relay = kNoNode;
+    Network::Callback done;
+  };
 
+  void release_stranded_calls();
   void call_directly(NodeId peer, std::string request, CallOptions options, Network::Callback done);
   void send(bool pings, NodeId peer, std::string request, CallOptions options, Network::Callback done);
   void call_through(NodeId relay, NodeId peer, std::string_view envelope, CallOptions options,
@@ -65,8 +70,8 @@ class Relays {
   Links links_;
   std::mutex mutex_;  // for `relay_for`, and whatever changes its answer
   std::map<NodeId, Route> routes_;
-  std::map<std::pair<NodeId, uint64_t>, Network::Callback> open_;  // by peer and number
-  std::map<NodeId, unsigned> direct_calls_;                        // open now, without pings
+  std::map<std::pair<NodeId, uint64_t>, OpenCall> open_;  // by peer and number
+  std::map<NodeId, unsigned> direct_calls_;               // open now, without pings
   uint64_t last_call_ = 0;
   int64_t now_ms_ = 0;            // at the last tick
   int64_t searches_paid_ms_ = 0;  // when the searches so far will have been earned
