@@ -20,8 +20,8 @@ NODES = 4
 DAY_BYTES = 10**9  # a larger table is built by merges, so that its input is never on the disk all at once
 
 
-def generate(binary: Path, folder: Path, size: int, seed: int) -> list[Summary]:
-    run([binary, "gen", "urls", f"--bytes={size}", f"--shards={NODES}", f"--seed={seed}", "--dir", folder])
+def generate(binary: Path, folder: Path, size: int, seed: int, kind: str = "urls") -> list[Summary]:
+    run([binary, "gen", kind, f"--bytes={size}", f"--shards={NODES}", f"--seed={seed}", "--dir", folder])
     return summarize([["cat", shard] for shard in folder.iterdir()])
 
 
