@@ -52,16 +52,10 @@ BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, 
     : hasher_(hasher), scratch_(scratch), has_more_(has_any) {
   keys_.reserve(most_keys);
   prefer_huge_pages(keys_.data(), most_keys * sizeof(BaseKey));
-  while (has_more_ && keys_.size() < most_keys) {
-    const size_t first = keys_.size();
-    const size_t end = std::min<size_t>(first + KeyHasher::kBatchKeys, most_keys);
-    for (; has_more_ && keys_.size() < end; has_more_ = base.next()) {
-      const Entry& entry = base.entry();
-      if (copy != nullptr) KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(*copy);
-      hasher.add(entry.key);
-      keys_.push_back({.count = std::min<uint64_t>(entry.count, UINT8_MAX)});
-    }
-    for (size_t at = first; const Hash128 hash : hasher.take()) keys_[at++].hash = hash;
+  for (; has_more_ && keys_.size() < most_keys; has_more_ = base.next()) {
+    const Entry& entry = base.entry();
+    if (copy != nullptr) KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(*copy);
+    keys_.push_back({.hash = hasher(entry.key), .count = std::min<uint64_t>(entry.count, UINT8_MAX)});
   }
   overclaimed_.resize((keys_.size() / 64) + 1);
   modulus_ = keys_.size() << kSpareFingerprintBits;
@@ -198,15 +192,9 @@ void BaseMatcher::take_words(Slice& slice, PacketReader& reply) {
 }
 
 void BaseMatcher::take_fetched(Slice& slice, const SpillBuffer& keys) {
-  std::vector<uint64_t> counts;
-  KeyRecordCursor key(keys);
-  for (bool more = key.next(); more; counts.clear()) {
-    for (; more && counts.size() < KeyHasher::kBatchKeys; more = key.next()) {
-      hasher_.add(key.entry().key);
-      counts.push_back(key.entry().count);
-    }
-    for (size_t at = 0; const Hash128 hash : hasher_.take())
-      slice.unexplained.add(hash, fingerprint_of(hash, modulus_), -static_cast<int64_t>(counts[at++]));
+  for (KeyRecordCursor key(keys); key.next();) {
+    const Hash128 hash = hasher_(key.entry().key);
+    slice.unexplained.add(hash, fingerprint_of(hash, modulus_), -static_cast<int64_t>(key.entry().count));
   }
 }
 

@@ -23,29 +23,4 @@ void receive_dropped(PacketReader& reply, SpillBuffer& hashes) {
   }
 }
 
-DroppedKeysCursor::DroppedKeysCursor(SegmentCursor& base, std::span<CountedHash> dropped, KeyHasher& hasher)
-    : base_(base), hasher_(hasher), dropped_(dropped), has_next_(base.next()), text_(32 << 10) {}
-
-uint64_t DroppedKeysCursor::count_of(Hash128 hash) const {
-  uint64_t count = 0;
-  for (const CountedHash& key : dropped_.find(hash)) count += key.count;
-  return count;
-}
-
-bool DroppedKeysCursor::read_batch() {
-  at_ = size_ = 0;
-  if (!has_next_) return false;
-  text_.resize(std::max(text_.size(), base_.entry().key.size() + kPaddingBytes));
-  for (size_t used = 0; has_next_ && size_ < entries_.size(); has_next_ = base_.next()) {
-    const Entry& entry = base_.entry();
-    if (used + entry.key.size() + kPaddingBytes > text_.size()) break;
-    std::memcpy(&text_[used], entry.key.data(), entry.key.size());
-    entries_[size_++] = {{&text_[used], entry.key.size()}, entry.lcp, entry.count};
-    used += entry.key.size();
-  }
-  for (const Entry& entry : std::span(entries_).first(size_)) hasher_.add(entry.key);
-  for (size_t at = 0; const Hash128 hash : hasher_.take()) counts_[at++] = count_of(hash);
-  return true;
-}
-
 }  // namespace prefixsort

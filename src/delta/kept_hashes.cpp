@@ -156,15 +156,10 @@ class RunHasher {
 
   void copy(const std::optional<std::string>& to, KeyHasher& hasher, KeptWriter& out) {
     std::optional<KeyBound> bound(to);
-    std::array<uint64_t, KeyHasher::kBatchKeys> counts;
     for (bool within = more_ && !(bound && bound->is_reached_by({keys_.entry().key})); within;) {
-      for (size_t at = 0; within && at < counts.size(); ++at) {
-        hasher.add(keys_.entry().key);
-        counts[at] = keys_.entry().count;
-        more_ = keys_.next();
-        within = more_ && !(bound && bound->is_reached_by(keys_.entry()));
-      }
-      for (size_t at = 0; const Hash128 hash : hasher.take()) out.add({hash, counts[at++]});
+      out.add({hasher(keys_.entry().key), keys_.entry().count});
+      more_ = keys_.next();
+      within = more_ && !(bound && bound->is_reached_by(keys_.entry()));
     }
   }
 

@@ -41,9 +41,10 @@ class ChangedCounts {
 
 uint64_t less_dropped(uint64_t count, const auto& /*base*/) { return count; }
 uint64_t less_dropped(uint64_t count, const DroppedKeysCursor& base) {
-  if (base.dropped() > count) [[unlikely]]
+  const uint64_t dropped = base.dropped();
+  if (dropped > count) [[unlikely]]
     fail(Fault::kCorrupt, "the origins have dropped more copies of a key than the table has");
-  return count - base.dropped();
+  return count - dropped;
 }
 
 }  // namespace

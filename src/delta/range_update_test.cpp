@@ -382,18 +382,13 @@ TEST(RangeUpdate, NearlyEverySliceNeedsOneRoundOfAsks) {
 // Only one who knows the secret can do this.
 std::string find_collision(std::string_view key, bool same_word) {
   constexpr uint64_t kModulus = 2 << kSpareFingerprintBits;
-  constexpr uint64_t kBatch = 1 << 12;
   KeyHasher hasher(kSecret);
-  hasher.add(key);
-  const Hash128 wanted = hasher.take().front();
-  for (uint64_t first = 0;; first += kBatch) {
-    for (uint64_t at = 0; at < kBatch; ++at) hasher.add(std::to_string(first + at));
-    const std::span<const Hash128> hashes = hasher.take();
-    for (uint64_t at = 0; at < kBatch; ++at) {
-      if (fingerprint_of(hashes[at], kModulus) == fingerprint_of(wanted, kModulus) &&
-          (word_of(hashes[at]) == word_of(wanted)) == same_word)
-        return std::to_string(first + at);
-    }
+  const Hash128 wanted = hasher(key);
+  for (uint64_t number = 0;; ++number) {
+    const Hash128 hash = hasher(std::to_string(number));
+    if (fingerprint_of(hash, kModulus) == fingerprint_of(wanted, kModulus) &&
+        (word_of(hash) == word_of(wanted)) == same_word)
+      return std::to_string(number);
   }
 }
 

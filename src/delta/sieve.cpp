@@ -30,9 +30,15 @@ namespace {
   return sum;
 }
 
-std::span<const Hash128> hash_all(const char* text, std::span<const KeyRef> keys, KeyHasher& hasher) {
-  for (const KeyRef& key : keys) hasher.add({text + key.offset, key.length});
-  return hasher.take();
+Hash128 hash_of(const char* text, KeyRef key, KeyHasher& hasher) {
+  return hasher({text + key.offset, key.length});
+}
+
+std::span<const Hash128> hash_all(const char* text, std::span<const KeyRef> keys, KeyHasher& hasher,
+                                  std::vector<Hash128>& hashes) {
+  hashes.resize(keys.size());
+  std::ranges::transform(keys, hashes.begin(), [&](KeyRef key) { return hash_of(text, key, hasher); });
+  return hashes;
 }
 
 // Calls `take(lines)` on a few hundred at a time, while their text is in the cache.
@@ -78,7 +84,8 @@ std::optional<bool> starts_with_known_keys(const KeptHashes& kept, std::span<con
   for_each_read(input, [&](std::string_view lines) {
     bytes += lines.size();
     for_each_batch(lines, [&](std::span<const KeyRef> keys) {
-      for (const Hash128 hash : hash_all(lines.data(), keys, hasher)) {
+      for (const KeyRef key : keys) {
+        const Hash128 hash = hash_of(lines.data(), key, hasher);
         if (kept.is_sampled(hash)) tried.insert(static_cast<uint64_t>(hash));
       }
     });
@@ -130,11 +137,12 @@ Sieve::Sieve(const KeptHashes& kept, std::function<void()> check, LineReader& in
     for (const auto [hash, count] : removed.hashes) join.take(hash, count);
   }
   KeyHasher hasher(kept.header().secret());
+  std::vector<Hash128> hashes;
   for_each_read(input, [&](std::string_view lines) {
     check_();
     for_each_batch(lines, [&](std::span<const KeyRef> keys) {
       Hash128 sum = 0;
-      for (const Hash128 hash : hash_all(lines.data(), keys, hasher)) {
+      for (const Hash128 hash : hash_all(lines.data(), keys, hasher, hashes)) {
         join.take(hash, 1);
         sum += hash;
       }
@@ -164,7 +172,7 @@ size_t Sieve::sift_by_join(std::span<char> lines) {
     std::ranges::copy_if(keys, std::back_inserter(unknown),
                          [&](KeyRef) { return join_->next_missing() > 0; });
     known_ -= add_up(lines.data(), unknown);
-    for (const Hash128 hash : hash_all(lines.data(), unknown, hasher)) known_sum_ -= hash;
+    for (const KeyRef key : unknown) known_sum_ -= hash_of(lines.data(), key, hasher);
     unknown_bytes = move_lines(lines, unknown, unknown_bytes);
   });
   return unknown_bytes;
@@ -174,8 +182,9 @@ size_t Sieve::sift_by_table(std::span<char> lines) {
   KeyHasher hasher(kept_.header().secret());
   size_t unknown_bytes = 0;
   std::vector<KeyRef> unknown;
+  std::vector<Hash128> buffer;
   for_each_batch({lines.data(), lines.size()}, [&](std::span<const KeyRef> keys) {
-    const std::span<const Hash128> hashes = hash_all(lines.data(), keys, hasher);
+    const std::span<const Hash128> hashes = hash_all(lines.data(), keys, hasher, buffer);
     // Every look at the table misses the cache, so its lines arrive while the keys are added up.
     constexpr size_t kAtOnce = 8;
     Totals known;

@@ -46,24 +46,23 @@ TEST(KeyHasher, EveryByteTheLengthAndTheSecretCount) {
       for (size_t at = 0; at <= length; ++at, ++keys) {
         std::string key(length, '\0');
         if (at < length) key[at] = 1;
-        hasher.add(key);
+        seen.insert(hasher(key));
       }
     }
-    for (const Hash128 hash : hasher.take()) seen.insert(hash);
   }
   EXPECT_EQ(seen.size(), keys);
 }
 
 TEST(KeyHasher, EveryProcessorGivesTheSameHashes) {
   std::mt19937_64 random(1);
-  KeyHasher hasher(KeyedHash::new_secret());
-  for (std::string key; key.size() < 700; key += static_cast<char>(random())) {
+  for (std::string key; key.size() < 1100; key += static_cast<char>(random())) {
+    const std::string secret = KeyedHash::new_secret();
+    std::set<Hash128> hashes;
     for (const CpuLevel level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
       cpu_level = std::min(level, best_cpu_level());
-      hasher.add(key);
+      hashes.insert(KeyHasher(secret)(key));
     }
-    const std::span<const Hash128> hashes = hasher.take();
-    ASSERT_EQ(std::ranges::count(hashes, hashes.front()), 3) << key.size();
+    ASSERT_EQ(hashes.size(), 1) << key.size();
   }
 }
 
@@ -77,17 +76,6 @@ TEST(Fingerprints, HashesAreOrderedForAnyModulus) {
     for (const Hash128 hash : hashes) expected.push_back(lead_of(hash) + expected.size());
     std::ranges::sort(expected);
     EXPECT_EQ(order_by_fingerprint(hashes), expected);
-  }
-}
-
-TEST(KeyHasher, AHashDoesNotDependOnItsBatch) {
-  KeyHasher hasher(KeyedHash::new_secret());
-  for (int number = 0; number < 1000; ++number) hasher.add(std::to_string(number));
-  std::vector<Hash128> together;
-  std::ranges::copy(hasher.take(), std::back_inserter(together));
-  for (size_t number = 0; number < 1000; ++number) {
-    hasher.add(std::to_string(number));
-    ASSERT_TRUE(std::ranges::equal(hasher.take(), std::vector{together.at(number)}));
   }
 }
 

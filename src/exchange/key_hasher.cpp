@@ -1,6 +1,10 @@
 #include "exchange/key_hasher.h"
 
 #include <openssl/evp.h>
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -12,13 +16,16 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kVectorBytes = 32;
+using Block __attribute__((ext_vector_type(2))) = uint64_t;
 using Halves __attribute__((ext_vector_type(kVectorBytes / 4))) = uint32_t;
 using Words __attribute__((ext_vector_type(kVectorBytes / 8))) = uint64_t;
+using WideHalves __attribute__((ext_vector_type(kVectorBytes / 2))) = uint32_t;
+using WideWords __attribute__((ext_vector_type(kVectorBytes / 4))) = uint64_t;
 
 // Four sums of NH, each with the pad one vector further on (the Toeplitz construction). Most keys take one
 // step, so the end of the loop is seldom mispredicted. The last step is filled with the key's last vector.
-[[gnu::always_inline]] inline void shrink(std::string_view key, const uint64_t* pad_words, Hash128& first,
-                                          Hash128& second) {
+[[gnu::always_inline]] inline void shrink(std::string_view key, const uint64_t* pad_words, Block& first,
+                                          Block& second) {
   constexpr size_t kStepBytes = 4 * kVectorBytes;
   std::array<char, kVectorBytes> padded{};
   if (key.size() < kVectorBytes) {
@@ -26,7 +33,7 @@ using Words __attribute__((ext_vector_type(kVectorBytes / 8))) = uint64_t;
     key = {padded.data(), padded.size()};
   }
   const auto* pad = reinterpret_cast<const Halves*>(pad_words);
-  std::array<Words, 4> sums{};
+  std::array<WideWords, 2> sums{};
   for (size_t step = 0; step < key.size(); step += kStepBytes) {
 #pragma unroll
     for (size_t at = 0; at < kStepBytes; at += kVectorBytes, ++pad) {
@@ -34,16 +41,18 @@ using Words __attribute__((ext_vector_type(kVectorBytes / 8))) = uint64_t;
       std::memcpy(&text, key.data() + std::min(step + at, key.size() - kVectorBytes), sizeof text);
 #pragma unroll
       for (size_t sum = 0; sum < sums.size(); ++sum) {
-        const auto pairs = __builtin_bit_cast(Words, text + pad[sum]);
+        WideHalves pads;
+        std::memcpy(&pads, pad + (2 * sum), sizeof pads);
+        const auto pairs = __builtin_bit_cast(WideWords, text.s0123456701234567 + pads);
         sums[sum] += (pairs & UINT32_MAX) * (pairs >> 32);
       }
     }
   }
-  const auto& [a, b, c, d] = sums;
-  const Words ab = __builtin_shufflevector(a, b, 0, 4, 2, 6) + __builtin_shufflevector(a, b, 1, 5, 3, 7);
-  const Words cd = __builtin_shufflevector(c, d, 0, 4, 2, 6) + __builtin_shufflevector(c, d, 1, 5, 3, 7);
-  first = __builtin_bit_cast(Hash128, ab.lo + ab.hi);
-  second = __builtin_bit_cast(Hash128, cd.lo + cd.hi);
+  const WideWords halved = __builtin_shufflevector(sums[0], sums[1], 0, 4, 8, 12, 1, 5, 9, 13) +
+                           __builtin_shufflevector(sums[0], sums[1], 2, 6, 10, 14, 3, 7, 11, 15);
+  const Words all = halved.lo + halved.hi;
+  first = all.lo;
+  second = all.hi;
 }
 
 }  // namespace
@@ -68,42 +77,75 @@ struct KeyHasher::Cipher {
                                                                           EVP_CIPHER_CTX_free};
 };
 
+#ifdef __x86_64__
+// A call of OpenSSL costs more than a whole hash does with the processor's AES inlined.
+struct KeyHasher::Instructions {
+  [[gnu::target("aes,ssse3")]] static void expand(std::string_view secret, std::span<Hash128> round_keys) {
+    constexpr int kRotatedLastWord = 0x0c0f0e0d;
+    __m128i key = _mm_loadu_si128(reinterpret_cast<const __m128i*>(secret.data()));
+    for (int constant = 1; Hash128 & round_key : round_keys) {
+      round_key = __builtin_bit_cast(Hash128, key);
+      const __m128i mixed = _mm_aesenclast_si128(_mm_shuffle_epi8(key, _mm_set1_epi32(kRotatedLastWord)),
+                                                 _mm_set1_epi32(constant));
+      key ^= _mm_slli_si128(key, 4);
+      key ^= _mm_slli_si128(key, 8) ^ mixed;
+      constant = (constant << 1) ^ (constant < 0x80 ? 0 : 0x11b);
+    }
+  }
+
+  [[gnu::always_inline, gnu::target("aes")]] static Hash128 hash(KeyHasher& hasher, std::string_view key) {
+    std::array<Block, 2> blocks;
+    shrink(key, hasher.pad_.data(), blocks[0], blocks[1]);
+    const auto* round_keys = reinterpret_cast<const __m128i*>(hasher.round_keys_.data());
+    auto state = __builtin_bit_cast(__m128i, hasher.lengths_[key.size()]);
+#pragma unroll
+    for (const Block& block : blocks) {
+      state ^= __builtin_bit_cast(__m128i, block) ^ round_keys[0];
+#pragma unroll
+      for (size_t round = 1; round < 10; ++round) state = _mm_aesenc_si128(state, round_keys[round]);
+      state = _mm_aesenclast_si128(state, round_keys[10]);
+    }
+    return __builtin_bit_cast(Hash128, state);
+  }
+  [[gnu::target("arch=x86-64-v3,aes")]] static Hash128 with_avx2(KeyHasher& hasher, std::string_view key) {
+    return hash(hasher, key);
+  }
+  [[gnu::target("arch=x86-64-v4,aes"), clang::min_vector_width(512)]] static Hash128 with_avx512(
+      KeyHasher& hasher, std::string_view key) {
+    return hash(hasher, key);
+  }
+};
+#endif
+
 // SipHash, the pad and the MAC each have a third of the secret.
 KeyHasher::KeyHasher(std::string_view secret)
     : long_keys_(secret), cipher_(std::make_unique<Cipher>(secret.substr(32))) {
   for (size_t at = 0; at < pad_.size(); ++at) pad_[at] = at;
   Cipher(secret.substr(16, 16)).encrypt(std::span<uint64_t>(pad_));
+#ifdef __x86_64__
+  if (cpu_level == CpuLevel::kBase || !__builtin_cpu_supports("aes")) return;
+  for (size_t at = 0; at < lengths_.size(); ++at) lengths_[at] = at;
+  cipher_->encrypt(std::span<Hash128>(lengths_));
+  Instructions::expand(secret.substr(32), round_keys_);
+  hash_short_ = cpu_level == CpuLevel::kAvx512 ? Instructions::with_avx512 : Instructions::with_avx2;
+#endif
 }
 
 KeyHasher::~KeyHasher() = default;
 
-void KeyHasher::add(std::string_view key) {
-  blocks_[0][waiting_] = key.size();
-  Hash128& first = blocks_[1][waiting_];
-  Hash128& second = blocks_[2][waiting_];
+Hash128 KeyHasher::hash_anywhere(KeyHasher& hasher, std::string_view key) {
+  std::array<Block, 3> blocks{Block{key.size(), 0}};
   if (key.size() > kMostPaddedBytes) {
-    first = second = long_keys_(key);
+    blocks[1] = blocks[2] = __builtin_bit_cast(Block, hasher.long_keys_(key));
   } else {
-    run_fastest<shrink>(key, pad_.data(), first, second);
+    run_fastest<shrink>(key, hasher.pad_.data(), blocks[1], blocks[2]);
   }
-  if (++waiting_ == kBatchKeys) finish_batch();
-}
-
-void KeyHasher::finish_batch() {
-  hashes_.resize(std::max(hashes_.size(), hashed_ + waiting_));
-  const std::span<Hash128> batch = std::span(hashes_).subspan(hashed_, waiting_);
-  std::copy_n(blocks_[0].begin(), batch.size(), batch.begin());
-  cipher_->encrypt(batch);
-  for (const auto& block : std::span(blocks_).subspan(1)) {
-    for (size_t at = 0; at < batch.size(); ++at) batch[at] ^= block[at];
-    cipher_->encrypt(batch);
+  Hash128 state = 0;
+  for (const Block& block : blocks) {
+    state ^= __builtin_bit_cast(Hash128, block);
+    hasher.cipher_->encrypt(std::span(&state, 1));
   }
-  hashed_ += std::exchange(waiting_, 0);
-}
-
-std::span<const Hash128> KeyHasher::take() {
-  if (waiting_ > 0) finish_batch();
-  return std::span(hashes_).first(std::exchange(hashed_, 0));
+  return state;
 }
 
 }  // namespace prefixsort

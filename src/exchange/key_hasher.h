@@ -2,9 +2,7 @@
 
 #include <array>
 #include <memory>
-#include <span>
 #include <string_view>
-#include <vector>
 
 #include "base/keyed_hash.h"
 
@@ -17,30 +15,28 @@ namespace prefixsort {
 // a chance of 2^-128, and AES turns those and the length into the hash, as a CBC-MAC of three blocks.
 class KeyHasher {
  public:
-  static constexpr size_t kBatchKeys = 256;
-
   explicit KeyHasher(std::string_view secret);  // as for KeyedHash
   ~KeyHasher();
   KeyHasher(const KeyHasher&) = delete;
   KeyHasher& operator=(const KeyHasher&) = delete;
 
-  void add(std::string_view key);
-  // The hashes of all keys that were added since the last call. They last until the next call of either.
-  std::span<const Hash128> take();
+  Hash128 operator()(std::string_view key) {
+    return key.size() < lengths_.size() ? hash_short_(*this, key) : hash_anywhere(*this, key);
+  }
 
  private:
   static constexpr size_t kMostPaddedBytes = 4096;
   struct Cipher;
+  struct Instructions;
 
-  void finish_batch();
+  static Hash128 hash_anywhere(KeyHasher& hasher, std::string_view key);
 
   KeyedHash long_keys_;
   std::unique_ptr<Cipher> cipher_;
+  Hash128 (*hash_short_)(KeyHasher&, std::string_view) = hash_anywhere;
   alignas(64) std::array<uint64_t, (kMostPaddedBytes / 8) + 12> pad_{};
-  std::array<std::array<Hash128, kBatchKeys>, 3> blocks_{};
-  size_t waiting_ = 0;
-  std::vector<Hash128> hashes_;
-  size_t hashed_ = 0;  // of those
+  std::array<Hash128, 11> round_keys_{};
+  std::array<Hash128, 1024> lengths_{};  // the MAC after its first block
 };
 
 }  // namespace prefixsort

@@ -94,15 +94,17 @@ bool FingerprintedSlice::open(const Keys& keys, const Terms& terms, SpillBuffer&
   runs_ = keys.runs;
   KeyHasher hasher(terms.secret);
   std::vector<RunKey> listed;
+  std::vector<Hash128> hashes;
   uint64_t first_number = 0;
   const auto add = [&](const Entry& entry, uint64_t number) {
-    hasher.add(entry.key);
+    hashes.push_back(hasher(entry.key));
     RunKey& key = listed.emplace_back();
     key.number = first_number + number;
     key.count = entry.count;
     if (listed.size() < list_keys) return true;
-    add_packets(hasher.take(), listed, terms.modulus, reply);
+    add_packets(hashes, listed, terms.modulus, reply);
     listed.clear();
+    hashes.clear();
     return place_count_ <= terms.most_keys;
   };
   BlockDecoder decoder;
@@ -110,7 +112,7 @@ bool FingerprintedSlice::open(const Keys& keys, const Terms& terms, SpillBuffer&
     if (!visit_keys(run, keys.bounds, decoder, stored, add)) return false;
     first_number += run.file().blocks() * kNumbersPerBlock;
   }
-  add_packets(hasher.take(), listed, terms.modulus, reply);
+  add_packets(hashes, listed, terms.modulus, reply);
   places_.seal();
   repeats_.seal();
   return place_count_ <= terms.most_keys;
