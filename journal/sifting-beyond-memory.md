@@ -54,7 +54,7 @@ By itself the change took `urls` from 7.6 to 6.4 s. At 128 times memory the nigh
 
 | Tried | Result |
 |---|---|
-| Hashing each key alone, with AES inlined and NH in 64-byte vectors, so that a holder need not copy its keys into batches (326b4547, on the branch `deep-inline-aes`) | 7.04 s for 7.06 |
+| Hashing each key alone, with AES inlined and NH in 64-byte vectors, so that a holder need not copy its keys into batches (326b4547) | 7.04 s for 7.06 |
 
 **The roofline.** By the profile, one read, finding the lines, the files' digest, a checksum, a hash and a probe take about 1.3 s a GB of `urls`. The holders must decode and hash the table once, which takes 1.4 s, since a change of 3% touches every block.
 That is 0.18 of 0.7.0's first night. The join on disk and the second reading add about 1.3 s, and the rest is flat.

@@ -23,6 +23,7 @@ CASES_BY_SUBJECT = {
     "nights_under_faults": "night_one_copy_rewritten night_blackout_merge night_base_removed",
     "models": "modelled_capture_spread_1 modelled_capture_rot modelled_page_spread_0",
     "backups": "backup_4600",
+    "diffs": "diff_kill_machine",
     "restarts": "unsynced_",
     "jobs_at_once": "unlike_jobs_calm",
     "tight_nights": "night_lopsided_merge_of_7_mb",
