@@ -20,7 +20,8 @@ size_t first_ripe(Layers stack, uint64_t times = 1) {
   for (size_t at = 1; at < stack.size(); ++at) {
     changed += (3 * stack[at].own_keys) + (8 * removed_keys(stack, at));
     const bool rests_on_old = at > 1 && std::ranges::any_of(stack.first(at), &LayerFigures::is_old);
-    if (changed > times * stack[0].keys || rests_on_old) return at;
+    // One large night has cost no merges, so it can pay for an earlier rewrite.
+    if (std::max(changed, 5 * stack[at].own_keys) > times * stack[0].keys || rests_on_old) return at;
   }
   return stack.size();
 }
