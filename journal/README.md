@@ -56,6 +56,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [starved-updates](starved-updates.md) | Updates leave enough of the bound for their ranges to be sorted by heads |
 | [shared-calls](shared-calls.md) | A holder opens many updates, and their requests share calls |
 | [bundled-commands](bundled-commands.md) | The leader calls nodes, not ranges |
+| [dense-nights](dense-nights.md) | A night of 2% seeks too, and small deltas share a model |
 | [small-merges](small-merges.md) | A merge of a few keys calls only their holders, and writes only their lines of the manifest |
 | [appends](appends.md) | Posts are committed in groups as small merges, and each only once |
 | [removal-lists](removal-lists.md) | A merge's long list goes only to the holders of each range |

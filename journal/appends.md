@@ -33,6 +33,26 @@ On a memory-backed disk the second row's code gave 126, which showed that syncs 
 
 A group writes a delta for each range that it touches, so with 8,000 ranges the rate was 38, on the busy machine. One delta for all of a holder's ranges, or the log, is the next step.
 
+## Many ranges, and long runs
+
+At 7,645 ranges, 20 writers got 51 posts a second, and 0.73 s at the 99th percentile. A group touched about 1,800 ranges, and cost the leader's node 0.5 s of CPU and each holder 0.17. Both profiles are flat.
+
+| Option | Verdict |
+|---|---|
+| One delta for all of a holder's ranges | Not built. The leader would still have an attempt and a line of the manifest for each |
+| A hidden small table beside the large one | Not built. Every reader, `-u`, parts and D would need to know of it |
+| A larger cache for each thread in `malloc`; no fast bins | 157 and 107 posts a second, for 136 to 141. Not kept, since the first costs small nodes memory |
+| **Tiny merges split a range only beyond about 1 GB,** once each node has a few | Chosen. A table that appends have built has few ranges. One that a night has built is not helped |
+
+Commits then waited while a large range was rewritten, so they now merge their deltas beside that, if the node has the memory.
+
+| `bench.appends --seconds 60 --repeats N`, on a memory-backed disk | Minutes | Posts a second | 99th percentile, s | Files | Largest node, MiB | etcd's file, MiB | A look-up, ms |
+|---|---|---|---|---|---|---|---|
+| Before; 3 nodes, from 200 MB | 25 | 87-166 | 0.15-0.30 | 3,700-7,000 | 62-84 | 65, from minute 10 | 0.7-1.2 |
+| After; 4 nodes, from 2 MB | 26 | 186-250 | 0.18-0.58 | 850-1,170 | 40-54 | 36, from minute 20 | 0.6-1.1 |
+
+Both tables were exact. etcd's file stops growing once the rate of commits is steady. **The 99th percentile rose for 24 minutes and then fell back,** and why is unknown. A whole hour has not been run.
+
 ## OutbackCDX
 
 Its queries are rewritten as the CDX server's, and the lines are worded anew, so seeks, views and takedowns come with no further code.

@@ -54,6 +54,20 @@ Counting keys gives under 15. The rest was not broken down. It includes deltas w
 The slow look-ups were not from deltas. Ranges came due on different nights, each night trained its own rival model, and a small node kept loading them. Now all ranges with one model share its rival.
 After twelve larger merges on 64 MiB, a look-up cost 2.3 times the first before that, and 1.6 times after. The year was not run again.
 
+### Rewriting less often
+
+Added keys waste little room once [deltas have a model](dense-nights.md), so a base now waits for a third of them. Removed keys still count from an eighth. Single runs, at 256 MiB:
+
+| | Written / two stored copies | A night, µs a key: first, last | A look-up, µs: first, median, last |
+|---|---|---|---|
+| Deltas with a model; 131 nights | 17.4 | 20, 22 | 220, 200, 190 |
+| And a third; 365 nights | 13.5 | 20, 19 | 203, 203, 257 |
+| And no merge beyond a ninth of the range | 13.0 | 16, 16 | 107, 197, 167 |
+
+The machine's load moved between 3 and 70, and the CPU figures with it. The year ends shortly before a fourth rewrite, so by arithmetic the long-run figure is about 14.2.
+Without the last rule, a model of the files showed over 1.2 times the keys on disk, in place of 1.12. With a third alone, the case `backup-over-flattened-file` did not finish: it adds a third and waits for the rewrite.
+So a single delta of a fifth is now enough too. The year was not run again with that.
+
 ## Small merges
 
 `bench.small_merges --memory 64M`, after a default first night. The largest table was built by merges.
@@ -65,9 +79,10 @@ After twelve larger merges on 64 MiB, a look-up cost 2.3 times the first before 
 | 0.3%: µs of CPU a key | 31 to 44 | 39 | 20 |
 
 The bytes include whatever the scrubber read meanwhile, which was not told apart. While the largest table was still being rewritten, a key cost 51 µs.
-A file that is read back after writing now counts as checked. After `--mirror before-commit` the owner's copy does not, so the first merge still reads that one.
+A file that is read back after writing now counts as checked. So does one that is mirrored.
+A later trace at 48 memories showed that the megabytes are rewrites in the background. Between those, one line reads 0.1 to 0.3 MB in 0.07 s. Each merge still takes the status of every file, and took 0.32 s at 13,500 ranges before that was trimmed.
 
-## Nights of 2% are still slower than in 0.7.0
+## Nights of 2% were slower than in 0.7.0
 
 At 2%, three blocks of URLs in four get a key, so seeks save little decoding, and cost more than they save. CDX lines now seek up to 3%, since a scan decodes every tail.
 
@@ -83,4 +98,4 @@ On 256 real machines a merge of 2% took 16.1 s, where 0.7.0 took 12.1. Holders f
 | Storing a large delta with the job's model, which saves packing it three times | With holders that share out their last ranges, 15.7 s: no clear gain. Kept, as it is less work |
 | Inlining the cursor's step through deltas | Within the noise. Undone |
 
-Next: pass over a block's untouched rows by their lengths and LCPs alone, without building keys, and apply each range while the others are fetched.
+[Dense nights](dense-nights.md) has what followed.
