@@ -9,6 +9,8 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/host_list.h"
+#include "cli/terminal.h"
+#include "client/json.h"
 #include "cluster/edit.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
@@ -17,8 +19,6 @@
 
 namespace prefixsort {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 constexpr int kMostLocalNodes = 8000;
 
@@ -62,12 +62,12 @@ void bring_up(const LocalRequest& request) {
     restart_local_nodes(cluster, started);
   }
   const size_t found_running = cluster.nodes.size() - started.size();
-  fmt::print(stderr, "{} nodes are up. Their machines are only labels: all copies share one real disk.\n",
-             cluster.nodes.size());
+  tell("{} nodes are up. Their machines are only labels: all copies share one real disk.",
+       cluster.nodes.size());
   spread_over_racks(cluster.path);
   if (found_running > 0)
-    fmt::print(stderr, "{} were running already, with the settings that they started with.\n", found_running);
-  fmt::print(stderr, "Set PREFIXSORT_CLUSTER to {}, or pass that with --cluster.\n", cluster.path.string());
+    tell("{} were running already, with the settings that they started with.", found_running);
+  tell("Set PREFIXSORT_CLUSTER to {}, or pass that with --cluster.", cluster.path.string());
 }
 
 void define_up(CLI::App& parent) {
@@ -117,23 +117,23 @@ void print_survey(const Json& survey, bool is_explained) {
   for (const Json& member : survey["etcd"]) print("etcd", member, "-", "");
   for (const Json& node : survey["nodes"])
     if (!node["later_records"].is_null())
-      fmt::print(stderr,
-                 "{} came back with records that the cluster had gone on without, which may be of confirmed "
-                 "commits. They and its files are kept in {}.\n",
-                 node["name"].get<std::string>(), node["later_records"].get<std::string>());
+      tell(
+          "{} came back with records that the cluster had gone on without, which may be of confirmed "
+          "commits. They and its files are kept in {}.",
+          node["name"].get<std::string>(), node["later_records"].get<std::string>());
   for (const Json& node : survey["nodes"])
     if (node["foreign_folder"])
-      fmt::print(stderr, "{} of {} belongs to another catalogue: {}.\n", node["dir"].get<std::string>(),
-                 node["name"].get<std::string>(), kForeignFolderAdvice);
+      tell("{} of {} belongs to another catalogue: {}.", node["dir"].get<std::string>(),
+           node["name"].get<std::string>(), kForeignFolderAdvice);
   if (survey["least_memory_bytes"] > survey["memory_bytes"])
-    fmt::print(stderr,
-               "The tables and takedowns need a memory_bytes of at least {}, so nodes may use more than they "
-               "were given. Raise it in the cluster file, run `prefixsort cluster sync`, and restart them.\n",
-               survey["least_memory_bytes"].get<uint64_t>());
+    tell(
+        "The tables and takedowns need a memory_bytes of at least {}, so nodes may use more than they "
+        "were given. Raise it in the cluster file, run `prefixsort cluster sync`, and restart them.",
+        survey["least_memory_bytes"].get<uint64_t>());
   if (survey["leader"].is_null() && !is_explained)
-    fmt::print(stderr,
-               "No node leads. That takes most etcd members and most keepers to be up. If some are gone for "
-               "good, run `prefixsort cluster recover --without NODES`.\n");
+    tell(
+        "No node leads. That takes most etcd members and most keepers to be up. If some are gone for "
+        "good, run `prefixsort cluster recover --without NODES`.");
 }
 
 void define_status(CLI::App& parent) {
@@ -146,10 +146,10 @@ void define_status(CLI::App& parent) {
     const Json survey = survey_cluster(cluster);
     const std::optional<std::string> refusal =
         survey["leader"].is_null() ? find_refusal(cluster) : std::nullopt;
-    if (refusal) fmt::print(stderr, "Nodes that are shown as down may be running: {}.\n", *refusal);
+    if (refusal) tell("Nodes that are shown as down may be running: {}.", *refusal);
     const std::optional<std::string> moved =
         survey["leader"].is_null() ? explain_moved_members(cluster) : std::nullopt;
-    if (moved) fmt::print(stderr, "{}.\n", *moved);
+    if (moved) tell("{}.", *moved);
     warn_of_fatal_rack(cluster);
     if (as_json->count() == 0) return print_survey(survey, refusal || moved);
     fmt::print("{}\n", survey.dump(2));
@@ -178,12 +178,12 @@ void define_init(CLI::App& parent) {
   command->callback([request, hosts] {
     request->hosts = read_hosts(hosts->as<std::string>());
     const ClusterFile cluster = lay_out_hosts(*request);
-    fmt::print(stderr,
-               "Copy {} to every host, and run on each, with its name from n0 to {}:\n"
-               "  prefixsort node --cluster {} --name NAME\n",
-               cluster.path.parent_path().string(), cluster.nodes.back().name, cluster.path.string());
-    fmt::print(stderr, "Keep {} safe, and off the hosts. Only new addresses and `cluster rotate` need it.\n",
-               find_authority_key(cluster, request->authority_key).string());
+    tell(
+        "Copy {} to every host, and run on each, with its name from n0 to {}:\n"
+        "  prefixsort node --cluster {} --name NAME",
+        cluster.path.parent_path().string(), cluster.nodes.back().name, cluster.path.string());
+    tell("Keep {} safe, and off the hosts. Only new addresses and `cluster rotate` need it.",
+         find_authority_key(cluster, request->authority_key).string());
     warn_of_fatal_rack(cluster);
   });
 }

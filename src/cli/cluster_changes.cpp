@@ -29,13 +29,12 @@ ClusterFile report(const Edited& edited) {
         edited.cluster.revision, edited.refusals.size(), edited.refusals[0], folder);
   if (edited.cluster.local || edited.absent.empty()) return edited.cluster;
   if (edited.absent.size() == edited.cluster.nodes.size()) {
-    fmt::print(stderr,
-               "No node answers, so only {} has changed. Copy it to the hosts, or run `prefixsort cluster "
-               "sync` once they are up.\n",
-               folder);
+    tell(
+        "No node answers, so only {} has changed. Copy it to the hosts, or run `prefixsort cluster "
+        "sync` once they are up.",
+        folder);
   } else {
-    fmt::print(stderr, "Not running: {}. They fetch the change when they start.\n",
-               fmt::join(edited.absent, ", "));
+    tell("Not running: {}. They fetch the change when they start.", fmt::join(edited.absent, ", "));
   }
   return edited.cluster;
 }
@@ -60,8 +59,8 @@ void define_add(CLI::App& parent) {
         Consent::kOfThoseThatAnswer);
     std::erase(edited.absent, name);
     const Path path = report(edited).path;
-    fmt::print(stderr, "Copy {} to {}, and run there:\n  prefixsort node --cluster {} --name {}\n",
-               path.parent_path().string(), host->name, path.string(), name);
+    tell("Copy {} to {}, and run there:\n  prefixsort node --cluster {} --name {}",
+         path.parent_path().string(), host->name, path.string(), name);
     warn_of_fatal_rack(edited.cluster);
   });
 }
@@ -69,10 +68,10 @@ void define_add(CLI::App& parent) {
 void tell_of_drained(const ClusterFile& before, const ClusterFile& cluster) {
   for (const NodeConfig& node : before.nodes)
     if (!node.drained && cluster.nodes[cluster.find_node(node.name)].drained)
-      fmt::print(stderr,
-                 "{0} is down, so it is now drained. If it returns, run `prefixsort cluster drain --undo "
-                 "{0}`. If not, retire it with `prefixsort cluster drain {0}`.\n",
-                 node.name);
+      tell(
+          "{0} is down, so it is now drained. If it returns, run `prefixsort cluster drain --undo "
+          "{0}`. If not, retire it with `prefixsort cluster drain {0}`.",
+          node.name);
 }
 
 // Without etcd there is no leader, which every other change needs.
@@ -87,7 +86,7 @@ void refound_etcd_without(const Path& path, const NodeSet& lost) {
           fail(Fault::kFailed, "etcd has just changed: run this again");
       },
       Consent::kOfThoseThatAnswer));
-  fmt::print(stderr, "etcd has no quorum, so it starts anew on running machines.\n");
+  tell("etcd has no quorum, so it starts anew on running machines.");
   tell_of_drained(before, cluster);
   start_moved_members(before, cluster);
 }
@@ -108,14 +107,14 @@ void recover(const Path& path, const std::vector<std::string>& names, bool accep
       EtcdSetup(now, *member).expel();
   confirm_config(path);
   const pb::TableList list = list_tables(client);
-  fmt::print(stderr, "The cluster serves without {}. {}\n", fmt::join(names, ", "),
-             list.tables().empty() ? "It has no tables." : "Its tables are at these commits:");
+  tell("The cluster serves without {}. {}", fmt::join(names, ", "),
+       list.tables().empty() ? "It has no tables." : "Its tables are at these commits:");
   for (const pb::TableSummary& table : list.tables())
-    fmt::print(stderr, "  {}: version {}, by job {}, at {}\n", table.name(), table.version(),
-               job_name(table.job()), format_time(table.committed_unix_ms()));
-  fmt::print(stderr,
-             "Any later commit, removal or takedown is lost, even if it was confirmed: check your records, "
-             "and repeat it.\n");
+    tell("  {}: version {}, by job {}, at {}", table.name(), table.version(), job_name(table.job()),
+         format_time(table.committed_unix_ms()));
+  tell(
+      "Any later commit, removal or takedown is lost, even if it was confirmed: check your records, "
+      "and repeat it.");
 }
 
 void replace(const Path& path, const std::string& old_name, const std::string& new_name) {
@@ -133,11 +132,9 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
     std::ranges::transform(nodes, all.begin(), [&](NodeId node) { return cluster.nodes[node].name; });
     return fmt::format("{}", fmt::join(all, ", "));
   };
-  fmt::print(stderr, "The keepers are {}. etcd runs beside {}.\n", names(cluster.keepers),
-             names(etcd_nodes(cluster)));
+  tell("The keepers are {}. etcd runs beside {}.", names(cluster.keepers), names(etcd_nodes(cluster)));
   if (std::ranges::count(etcd_nodes(cluster), cluster.find_node(old_name)) > 0)
-    fmt::print(stderr, "No running machine is free for the etcd member of {}: add one, and run this again.\n",
-               old_name);
+    tell("No running machine is free for the etcd member of {}: add one, and run this again.", old_name);
   tell_of_drained(before, cluster);
   warn_of_fatal_rack(cluster);
 }
@@ -154,8 +151,7 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
     if (undo) top_up_keepers_with(file, node);
   }));
   if (undo) return spread_over_racks(path);
-  const bool runs =
-      await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
+  const bool runs = await_drained(cluster, node, [](const std::string& news) { tell("{}", news); });
   // Only now, so that a drain which fails or is cut short takes no keys from later nights.
   if (retire || (!runs && !cluster.nodes[node].retired)) {
     cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
@@ -164,15 +160,15 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
     }));
   }
   if (!cluster.nodes[node].retired) {
-    fmt::print(stderr,
-               "--local jobs still need the files of {}. To end that, run this again with --retire, or once "
-               "it is stopped.\n",
-               name);
+    tell(
+        "--local jobs still need the files of {}. To end that, run this again with --retire, or once "
+        "it is stopped.",
+        name);
   } else {
-    fmt::print(stderr, "{} is retired: from now on, --local input leaves out its files.\n", name);
+    tell("{} is retired: from now on, --local input leaves out its files.", name);
   }
   if (cluster.nodes[node].retired_while_down)
-    fmt::print(stderr, "Whenever it runs, --local jobs fail until you run this with --undo or --retire.\n");
+    tell("Whenever it runs, --local jobs fail until you run this with --undo or --retire.");
   const bool serves_catalog =
       std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0;
   const bool can_be_spared =
@@ -181,19 +177,18 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
     const bool needs_host = std::ranges::count(cluster.keepers, node) > 0
                                 ? cluster.keepers.size() <= kLeastMachines
                                 : !next_machine(cluster, etcd_nodes(cluster));
-    fmt::print(stderr,
-               "{0} is drained, but serves the catalogue: {1}, or {2}run `prefixsort cluster replace {0}`.\n",
-               name, runs ? "leave it running" : "start it again and undo the drain",
-               needs_host ? "add a host and " : "");
+    tell("{0} is drained, but serves the catalogue: {1}, or {2}run `prefixsort cluster replace {0}`.", name,
+         runs ? "leave it running" : "start it again and undo the drain",
+         needs_host ? "add a host and " : "");
     return;
   }
   if (serves_catalog) {
-    fmt::print(stderr, "No data needs {} now. Handing over its part of the catalogue.\n", name);
+    tell("No data needs {} now. Handing over its part of the catalogue.", name);
     replace(path, name, "");
   } else {
     await_catalog_roles(cluster, cluster, node);
   }
-  fmt::print(stderr, "{} is drained, and may {}.\n", name, runs ? "be stopped" : "stay down");
+  tell("{} is drained, and may {}.", name, runs ? "be stopped" : "stay down");
 }
 
 void define_drain(CLI::App& parent) {
@@ -245,13 +240,13 @@ void define_rotate(CLI::App& parent) {
   command->callback([key, finish, load_cluster = add_cluster_option(*command)] {
     if (finish->count() > 0) {
       report(finish_rotation(load_cluster().path));
-      fmt::print(stderr, "The old tokens and certificates are invalid.\n");
+      tell("The old tokens and certificates are invalid.");
       return;
     }
-    fmt::print(stderr,
-               "The old secrets are still valid. Give your clients the new ones in {}, and then run "
-               "`prefixsort cluster rotate --finish`. The authority's key is new too, so back it up again.\n",
-               report(begin_rotation(load_cluster().path, *key)).secrets.string());
+    tell(
+        "The old secrets are still valid. Give your clients the new ones in {}, and then run "
+        "`prefixsort cluster rotate --finish`. The authority's key is new too, so back it up again.",
+        report(begin_rotation(load_cluster().path, *key)).secrets.string());
   });
 }
 
@@ -265,9 +260,9 @@ void define_sync(CLI::App& parent) {
     const Synced synced = sync_cluster(cluster.path, *key);
     const uint64_t revision = report(synced.edited).revision;
     if (synced.has_sent)
-      fmt::print(stderr, "Sent revision {}.\n", revision);
+      tell("Sent revision {}.", revision);
     else
-      fmt::print(stderr, "Fetched revision {} into {}.\n", revision, cluster.path.parent_path().string());
+      tell("Fetched revision {} into {}.", revision, cluster.path.parent_path().string());
     if (synced.has_sent) spread_over_racks(cluster.path);
   });
 }
@@ -296,10 +291,10 @@ void warn_of_fatal_rack(const ClusterFile& cluster) {
   for (const auto& [role, nodes] :
        {std::pair("keepers", cluster.keepers), std::pair("etcd members", etcd_nodes(cluster))})
     if (const std::optional<std::string> rack = fatal_rack(cluster, nodes))
-      fmt::print(stderr,
-                 "Rack {} has half of the {} or more, so the cluster stops without it. With three racks of "
-                 "two machines, or four racks, `prefixsort cluster replace` can spread them.\n",
-                 *rack, role);
+      tell(
+          "Rack {} has half of the {} or more, so the cluster stops without it. With three racks of "
+          "two machines, or four racks, `prefixsort cluster replace` can spread them.",
+          *rack, role);
 }
 
 }  // namespace prefixsort

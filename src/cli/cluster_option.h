@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "catalog/config/config_bundle.h"
+#include "client/cluster_client.h"
 
 namespace prefixsort {
 
@@ -24,6 +25,14 @@ inline std::function<ClusterFile()> add_cluster_option(CLI::App& command) {
     const ClusterFile cluster = ClusterFile::load(*path);
     return finish_install(cluster) ? ClusterFile::load(*path) : cluster;
   };
+}
+
+// Makes `action` the command's work, with a client of that cluster.
+inline void run_with_client(CLI::App& command, std::function<void(ClusterClient&)> action) {
+  command.callback([action = std::move(action), load_cluster = add_cluster_option(command)] {
+    ClusterClient client(load_cluster());
+    action(client);
+  });
 }
 
 }  // namespace prefixsort

@@ -11,8 +11,7 @@ void define_diff(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("diff", "Print the keys that were added (+) and removed (-)");
   command.add_option("from", names->first, "The version to start from")->required()->type_name("TABLE@A");
   command.add_option("to", names->second, "The version to arrive at")->required()->type_name("TABLE@B");
-  command.callback([names, load_cluster = add_cluster_option(command)] {
-    ClusterClient client(load_cluster());
+  run_with_client(command, [names](ClusterClient& client) {
     TableChanges(client, names->first, names->second).write_lines(write_to_output, [](uint64_t) {});
   });
 }

@@ -66,10 +66,7 @@ void define_export(CLI::App& program) {
       .add_option("--parts", arguments->parts, "Cut into this many files of even size, not the table's parts")
       ->transform(decimal(1, kMaxParts))
       ->type_name("N");
-  command.callback([arguments, load_cluster = add_cluster_option(command)] {
-    ClusterClient client(load_cluster());
-    run_export(client, *arguments);
-  });
+  run_with_client(command, [arguments](ClusterClient& client) { run_export(client, *arguments); });
 }
 
 const Command export_command(define_export);

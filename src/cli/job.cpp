@@ -81,10 +81,7 @@ void define_job(CLI::App& program) {
   using Action = void (*)(ClusterClient&, const JobOptions&);
   const auto add = [&](const char* name, Action action, const char* description) {
     CLI::App* command = job.add_subcommand(name, description);
-    command->callback([options, action, load_cluster = add_cluster_option(*command)] {
-      ClusterClient client(load_cluster());
-      action(client, *options);
-    });
+    run_with_client(*command, [options, action](ClusterClient& client) { action(client, *options); });
     if (action == list) return command;
     const auto take_id = [options](const std::string& id) { options->job = parse_job_id(id); };
     command->add_option_function<std::string>("id", take_id, "The job")->required()->type_name("ID");

@@ -65,7 +65,7 @@ void list(ClusterClient& client, const LsOptions& options) {
     if (options.json || (json["tables"].empty() && json["datasets"].empty())) return;
     // Scripts take each line of the output for a table.
     const int64_t age_ms = 1000 * json["oldest_check_age_seconds"].get<int64_t>();
-    return fmt::print(stderr, "The oldest check of a stored file was {} ago.\n", format_duration(age_ms));
+    return tell("The oldest check of a stored file was {} ago.", format_duration(age_ms));
   }
   OpenTable table(client, *options.table, KeyBounds{}, std::nullopt, {}, OpenTable::Purpose::kInspect);
   const Json json = parts_json(table);
@@ -89,8 +89,7 @@ void define_versions(CLI::App& program) {
       *program.add_subcommand("versions", "List a table's kept versions, which read as TABLE@N");
   command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
   command.add_flag("--json", options->json, "Print JSON");
-  command.callback([options, load_cluster = add_cluster_option(command)] {
-    ClusterClient client(load_cluster());
+  run_with_client(command, [options](ClusterClient& client) {
     const Json json = versions_json(list_versions(client, options->table.value_or("")));
     write_to_output(options->json ? to_text(json) : format_versions(json));
   });
@@ -101,10 +100,7 @@ void define_ls(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("ls", "List the tables and datasets, or one table's parts");
   command.add_option("table", options->table, "The table whose parts to list")->type_name("TABLE");
   command.add_flag("--json", options->json, "Print JSON");
-  command.callback([options, load_cluster = add_cluster_option(command)] {
-    ClusterClient client(load_cluster());
-    list(client, *options);
-  });
+  run_with_client(command, [options](ClusterClient& client) { list(client, *options); });
 }
 
 const Command ls_command(define_ls);

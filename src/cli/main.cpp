@@ -68,7 +68,6 @@ int main(int argc, char** argv) {
     return prefixsort::run(argc, argv);
   } catch (const std::exception& error) {
     static_cast<void>(std::fprintf(stderr, "prefixsort: %s\n", error.what()));
-    const auto* ours = dynamic_cast<const prefixsort::Error*>(&error);
-    return ours != nullptr && ours->fault() == prefixsort::Fault::kUsage ? 2 : 1;
+    return prefixsort::fault_of(error) == prefixsort::Fault::kUsage ? 2 : 1;
   }
 }

@@ -15,10 +15,8 @@ void define_rm(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("rm", "Remove a table or a dataset; open readers may finish");
   command.add_option("name", options->name, "The table")->required()->type_name("TABLE");
   command.add_flag("--dataset", options->dataset, "Remove the dataset of this name instead");
-  command.callback([options, load_cluster = add_cluster_option(command)] {
-    ClusterClient client(load_cluster());
-    remove_table(client, options->name, options->dataset);
-  });
+  run_with_client(
+      command, [options](ClusterClient& client) { remove_table(client, options->name, options->dataset); });
 }
 
 const Command rm_command(define_rm);

@@ -22,8 +22,7 @@ void define_rollback(CLI::App& program) {
       ->type_name("N");
   command.add_flag("--discard-appended", options->discard_appended,
                    "Even if that version lacks appended lines");
-  command.callback([options, load_cluster = add_cluster_option(command)] {
-    ClusterClient client(load_cluster());
+  run_with_client(command, [options](ClusterClient& client) {
     tell("{} is now at version {}", options->table,
          roll_back(client, options->table, options->version, options->discard_appended).current());
   });

@@ -73,10 +73,7 @@ void define_takedown(CLI::App& program) {
   const auto define = [&](const char* name, auto action, const char* description) -> CLI::App& {
     CLI::App& command = *takedown.add_subcommand(name, description);
     command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
-    command.callback([options, action, load_cluster = add_cluster_option(command)] {
-      ClusterClient client(load_cluster());
-      action(client, *options);
-    });
+    run_with_client(command, [options, action](ClusterClient& client) { action(client, *options); });
     return command;
   };
   CLI::App& adding = define("add", add, "Take keys down at once, and print the takedown's id");

@@ -40,10 +40,7 @@ void define_verify(CLI::App& program) {
   CLI::App& command =
       *program.add_subcommand("verify", "Check every copy: checksums, order, count and digest");
   command.add_option("table", *table, "The table")->required()->type_name("TABLE");
-  command.callback([table, load_cluster = add_cluster_option(command)] {
-    ClusterClient client(load_cluster());
-    verify(client, *table);
-  });
+  run_with_client(command, [table](ClusterClient& client) { verify(client, *table); });
 }
 
 const Command verify_command(define_verify);

@@ -36,10 +36,7 @@ void define_view(CLI::App& program) {
   view.require_subcommand(1);
   const auto define = [&](const char* name, auto action, const char* description) -> CLI::App& {
     CLI::App& command = *view.add_subcommand(name, description);
-    command.callback([options, action, load_cluster = add_cluster_option(command)] {
-      ClusterClient client(load_cluster());
-      action(client, *options);
-    });
+    run_with_client(command, [options, action](ClusterClient& client) { action(client, *options); });
     return command;
   };
   CLI::App& creating = define("create", create, "Give some tables a name by which they are read together");
