@@ -139,11 +139,6 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
   warn_of_fatal_rack(cluster);
 }
 
-void set_retired(NodeConfig& node, bool because_down) {
-  node.retired = true;
-  node.retired_while_down = because_down;
-}
-
 void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   const NodeId node = pull_config(path).find_node(name);
   ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
@@ -156,7 +151,8 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   if (retire || (!runs && !cluster.nodes[node].retired)) {
     cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
       if (!file.nodes[node].drained) fail(Fault::kFailed, "the drain of {} has been undone meanwhile", name);
-      if (retire || !file.nodes[node].retired) set_retired(file.nodes[node], !retire);
+      if (!std::exchange(file.nodes[node].retired, true) || retire)
+        file.nodes[node].retired_while_down = !retire;
     }));
   }
   if (!cluster.nodes[node].retired) {

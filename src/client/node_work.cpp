@@ -136,8 +136,7 @@ void NodeWork::look_at_nodes() {
     const pb::StatusReply status = fetch_status(client_, {.patience_ms = kLookEveryMs});
     for (NodeId node = 0; node < workers_.size(); ++node) {
       Worker& worker = workers_[node];
-      worker.up =
-          node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
+      worker.up = is_up(status, node);
       if (worker.up) {
         const pb::Hangs& hangs = status.nodes(static_cast<int>(node)).last().hangs();
         worker.hangs = hangs.output() || hangs.disk();

@@ -1,9 +1,8 @@
 #include "client/pin.h"
 
-#include <condition_variable>
-
 #include "base/disk_call.h"
 #include "base/haste.h"
+#include "base/pause.h"
 #include "client/cluster_client.h"
 #include "protocol/timing.h"
 
@@ -20,10 +19,8 @@ std::shared_ptr<const std::atomic<bool>> PinRenewer::add(uint64_t job, Pin::Use 
 }
 
 void PinRenewer::run(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  std::condition_variable_any alarm;
-  while (!alarm.wait_for(lock, stop, std::chrono::milliseconds(hastened(kPinRenewalMs)),
-                         [&] { return stop.stop_requested(); })) {
+  while (pause_unless_stopped(stop, hastened(kPinRenewalMs))) {
+    std::unique_lock lock(mutex_);
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expired(); });
     const auto pins = pins_;
     lock.unlock();
@@ -32,7 +29,6 @@ void PinRenewer::run(const std::stop_token& stop) {
       if (use == Pin::Use::kLoad && hang_watch().hangs(Storage::kOwn)) continue;
       if (const auto lost = pin.lock(); lost && !*lost) renew(job, *lost, stop);
     }
-    lock.lock();
   }
 }
 

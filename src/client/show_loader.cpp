@@ -1,8 +1,7 @@
 #include "client/show_loader.h"
 
-#include <condition_variable>
-
 #include "base/haste.h"
+#include "base/pause.h"
 #include "protocol/calls.h"
 #include "protocol/timing.h"
 
@@ -34,12 +33,7 @@ std::jthread show_loader(ClusterClient& client, uint64_t job, uint64_t patience_
   };
   show();
   return std::jthread([show](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any alarm;
-    while (!alarm.wait_for(lock, stop, std::chrono::milliseconds(hastened(kPinRenewalMs)),
-                           [&] { return stop.stop_requested(); }))
-      show();
+    while (pause_unless_stopped(stop, hastened(kPinRenewalMs))) show();
   });
 }
 

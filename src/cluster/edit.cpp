@@ -276,6 +276,7 @@ void pause_for_rivals() { std::this_thread::sleep_for(std::chrono::milliseconds(
 // One try, by the answers of most keepers. It also finishes what a command was cut short in.
 std::optional<pb::ConfigBundle> agree_on_secrets(const Pulled& pulled,
                                                  const std::function<void(Secrets&)>& change) {
+  invariant(pulled.newest() != nullptr, "secrets change only on a bundle that keepers have sent");
   const pb::ConfigBundle& base = pulled.unfinished() != nullptr ? *pulled.unfinished() : *pulled.newest();
   pb::ConfigBundle next = with_secrets(pulled.route, base, pulled.highest_revision() + 1, change);
   if (pulled.unfinished() != nullptr) *next.mutable_former_keepers() = base.former_keepers();

@@ -3,12 +3,12 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <csignal>
 #include <thread>
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/pause.h"
 #include "catalog/config/cluster_watch.h"
 #include "cluster/etcd_outage.h"
 #include "cluster/etcd_program.h"
@@ -43,11 +43,7 @@ class EtcdMember::Supervisor {
   }
 
   ~Supervisor() {
-    {
-      const std::scoped_lock lock(mutex_);
-      stopping_ = true;
-    }
-    wake_.notify_all();
+    stop_.request_stop();
     wait();
   }
 
@@ -74,10 +70,7 @@ class EtcdMember::Supervisor {
   }
 
   // False if it is time to stop.
-  bool pause(int64_t duration_ms) {
-    std::unique_lock lock(mutex_);
-    return !wake_.wait_for(lock, std::chrono::milliseconds(duration_ms), [&] { return stopping_; });
-  }
+  bool pause(int64_t duration_ms) { return pause_unless_stopped(stop_.get_token(), duration_ms); }
 
   // Returns whether the file gives this machine a member. If it no longer does, the last view is kept.
   bool follow_file() {
@@ -153,6 +146,7 @@ class EtcdMember::Supervisor {
   }
 
   EtcdSetup::Command rejoin(size_t peer, std::string_view reason) {
+    invariant(peer != index_, "a member gives up its disk only on the word of another");
     log("etcd_rejoining", "{}: removing this member and adding it anew, through {}", reason,
         cluster_.etcd[peer].machine);
     EtcdSetup::Command command = setup_->rejoin(peer, minor_version_);
@@ -294,9 +288,7 @@ class EtcdMember::Supervisor {
   EtcdOutage outage_;
   EtcdReserve reserve_;
   std::string last_end_;
-  std::mutex mutex_;
-  std::condition_variable wake_;
-  bool stopping_ = false;
+  std::stop_source stop_;
   std::thread thread_;
 };
 

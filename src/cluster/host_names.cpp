@@ -4,15 +4,14 @@
 #include <ifaddrs.h>
 
 #include <algorithm>
-#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <map>
-#include <thread>
 
 #include "base/clock.h"
 #include "base/error.h"
 #include "catalog/config/host_port.h"
 #include "net/socket.h"
+#include "sorter/crew.h"
 
 namespace prefixsort {
 namespace {
@@ -75,16 +74,10 @@ Addresses resolve(const std::string& host) {
 
 std::vector<Addresses> resolve_all(const std::vector<std::string>& hosts) {
   std::vector<Addresses> all(hosts.size());
-  std::atomic<size_t> next = 0;
   const int64_t deadline_ms = steady_ms() + kResolveAllMs;
-  std::vector<std::jthread> threads(std::min(kResolverThreads, hosts.size()));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (size_t at = next++; at < hosts.size() && steady_ms() < deadline_ms; at = next++)
-        all[at] = resolve(hosts[at]);
-    });
-  }
-  threads.clear();
+  Crew().share(hosts.size(), kResolverThreads, [&](size_t at) {
+    if (steady_ms() < deadline_ms) all[at] = resolve(hosts[at]);
+  });
   return all;
 }
 

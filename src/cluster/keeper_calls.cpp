@@ -43,17 +43,6 @@ KeeperAnswers ask_every_keeper(const ClusterFile& cluster) {
   return answers;
 }
 
-}  // namespace
-
-bool keepers_hold_catalog(const ClusterFile& cluster) {
-  const KeeperAnswers answers = ask_every_keeper(cluster);
-  return std::ranges::any_of(answers, [&](const auto& entry) {
-    return entry.second.stamp().epoch() > 0 && is_read_quorum(parse_config(entry.second.config()), answers);
-  });
-}
-
-namespace {
-
 // Tells the keepers. Returns whether those that answer are enough to confirm a write.
 bool give_up(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {
   const ClusterFile cluster = client.cluster();
@@ -76,6 +65,13 @@ bool give_up(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {
 }
 
 }  // namespace
+
+bool keepers_hold_catalog(const ClusterFile& cluster) {
+  const KeeperAnswers answers = ask_every_keeper(cluster);
+  return std::ranges::any_of(answers, [&](const auto& entry) {
+    return entry.second.stamp().epoch() > 0 && is_read_quorum(parse_config(entry.second.config()), answers);
+  });
+}
 
 void require_absent(const ClusterFile& cluster, const NodeSet& lost) {
   ClusterClient client(cluster);

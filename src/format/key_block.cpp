@@ -73,11 +73,6 @@ size_t check_block(std::string_view stored_blocks) {
   return size;
 }
 
-uint64_t first_ordinal_of(std::string_view stored_blocks) {
-  ByteReader reader(stored_blocks);
-  return take_record<Header>(reader).first_ordinal;
-}
-
 BlockParts parts_of(std::string_view stored_block) {
   ByteReader reader(stored_block);
   const auto header = take_record<Header>(reader);

@@ -90,7 +90,6 @@ class BlockEncoder {
 
 // Checks the checksum of the first of some stored blocks, and returns its size. Throws kCorrupt.
 size_t check_block(std::string_view stored_blocks);
-uint64_t first_ordinal_of(std::string_view stored_blocks);
 
 struct BlockParts {
   uint64_t checksum = 0;

@@ -90,14 +90,6 @@ std::string read_frame(const File& chunk, uint64_t offset) {
   fail(Fault::kCorrupt, "{} is damaged at byte {}", chunk.path().string(), offset);
 }
 
-std::string unpack_frame(std::string_view frame) {
-  std::string lines(std::min<uint64_t>(ZSTD_getFrameContentSize(frame.data(), frame.size()), kMostFrameBytes),
-                    '\0');
-  if (ZSTD_decompress(lines.data(), lines.size(), frame.data(), frame.size()) != lines.size())
-    fail(Fault::kCorrupt, "a frame of a chunk is damaged");
-  return lines;
-}
-
 bool is_trailer(std::string_view frame) { return frame.substr(1).starts_with(kTrailerStart.substr(1, 3)); }
 
 void check_chunk(File chunk) {

@@ -15,7 +15,6 @@ Totals totals_of(std::string_view lines);  // each ends with LF
 std::string pack_frame(std::string_view lines);
 // These throw kCorrupt.
 std::string read_frame(const File& chunk, uint64_t offset);
-std::string unpack_frame(std::string_view frame);
 void check_chunk(File chunk);
 // Checks it, and unpacks it too. Only this digest shows a chunk that is cut between frames, or is another.
 uint64_t digest_chunk(File chunk);

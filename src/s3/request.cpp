@@ -16,13 +16,9 @@
 namespace prefixsort {
 namespace {
 
-using Digest = std::array<unsigned char, 32>;
-
 void require(bool success) {
   if (!success) fail(Fault::kFailed, "OpenSSL cannot compute a hash");
 }
-
-std::string hex(const Digest& digest) { return fmt::format("{:02x}", fmt::join(digest, "")); }
 
 std::string hash_of_body(const S3Request& request, const char* name) {
   StreamHash hash(name);
@@ -32,12 +28,11 @@ std::string hash_of_body(const S3Request& request, const char* name) {
 
 std::string sha256_of_body(const S3Request& request) { return to_hex(hash_of_body(request, "SHA256")); }
 
-template <typename Key>
-Digest hmac(const Key& key, std::string_view text) {
-  Digest digest{};
+std::string hmac(std::string_view key, std::string_view text) {
+  std::string digest(EVP_MD_get_size(EVP_sha256()), '\0');
   require(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-               reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
-               nullptr) != nullptr);
+               reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+               reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
   return digest;
 }
 
@@ -114,12 +109,12 @@ HttpFields S3Request::signed_headers(const S3Settings& settings, const S3Endpoin
                                             query_of(*this), lines, fmt::join(names, ";"), body_hash);
   const std::string day = time.substr(0, time.find('T'));
   const std::string scope = fmt::format("{}/{}/s3/aws4_request", day, settings.region);
-  const Digest key =
+  const std::string key =
       hmac(hmac(hmac(hmac("AWS4" + settings.secret_key, day), settings.region), "s3"), "aws4_request");
-  const Digest signature = hmac(
+  const std::string signature = hmac(
       key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, sha256_of_body({.body = canonical})));
   all["authorization"] = fmt::format("AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={}",
-                                     settings.access_key, scope, fmt::join(names, ";"), hex(signature));
+                                     settings.access_key, scope, fmt::join(names, ";"), to_hex(signature));
   all.insert(left_unsigned.begin(), left_unsigned.end());
   return all;
 }

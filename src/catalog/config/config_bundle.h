@@ -42,9 +42,6 @@ class ConfigFolder {
 
   // The last one that was installed, whatever has been edited since. With no record of that, the files.
   const pb::ConfigBundle& bundle() const { return bundle_; }
-  bool has_record() const { return has_record_; }
-  // Whether the cluster file is still the one that `cluster init` wrote.
-  bool is_as_created() const { return is_as_created_; }
   // The cluster file as it is on disk.
   const ClusterFile& cluster() const { return cluster_; }
   const std::string& text() const { return text_; }
@@ -72,7 +69,7 @@ class ConfigFolder {
   std::string text_;
   pb::ConfigBundle bundle_;
   bool has_record_ = false;
-  bool is_as_created_ = false;
+  bool is_as_created_ = false;  // the cluster file is still the one that `cluster init` wrote
   bool is_first_edit_ = false;  // of the file that `cluster init` wrote
   std::vector<Path> strays_;    // tokens that a copy of another folder over this one has left valid
 };
