@@ -140,3 +140,30 @@ sessions remain. Other growth is takedowns, CDX paging, many small files, direct
 
 **The source grew again,** by 833 lines and 10 constants over 0.5.0. `net`, `exchange`, `job`, `leader` and `node` lost 1,004 lines and 25 constants, and have 24,001 and 246. That is still over 0.4.0's 22,282 and 244.
 [a-smaller-leader](a-smaller-leader.md) and [smaller-wire](smaller-wire.md) have what went, and what each further removal would have cost. The growth is the sieve (about 970 lines in `delta`), a codec for CDX fields, and uploads that go round a stalled node.
+
+## After 0.7.0: what stands in the way of 92,000 lines
+
+At 6085cb1e the source had 101,422 lines, and with backup, `diff` and the redesigns about 105,300. **The limit is missed.** One search for code that could go at no cost found under 100 lines.
+
+| Looked for | How | Found |
+|---|---|---|
+| Functions that the program never reaches | A build with `-O0 -ffunction-sections`; the objects' symbols against the program's | 9 of ours. `unpack_frame` had no caller, nor had `first_ordinal_of`. The rest stay: three `seek_position`, which only tests and fuzzers call, `Network::port`, `OutgoingFile::append`, `Store::scrub` and `disk_pace::forget` |
+| Inline functions, members and constants without a use | Counting names | Two getters, which went |
+| Fields of messages that are only read or only written | Counting names, so a common name can hide one | `crashed_unnamed`, which reports of 0.3.0 have |
+| Repeated runs of six lines | Comparing text and shape | 100 pairs, none the same to the letter. Those that were read are lists of fields, constants or includes |
+| Plumbing that is written twice | Reading `cli`, `client`, `load`, `base`, `s3` and half of `cluster` | A client for each command, three pauses that a stop ends, a pool of threads and a hex encoder. Each now exists once |
+| Switches that are off by default | Searching for `getenv`, `#if` and constant flags | `PREFIXSORT_HASTE`, which says what it is for, and two variables of the simulation. Fields of option structs were not audited |
+
+Two guesses were wrong. The command line and HTTP do not each build requests and JSON: `client` does that. And uploads and loads are one class.
+
+What was read is dense, and most of it answers some fault or promise. So 12,000 lines can go only with a feature or by a redesign. The candidates, with their whole sizes:
+
+| Mechanism | Lines |
+|---|---|
+| Listing input: `input/listing`, `node/listing` and the three surveys | 3,550 |
+| etcd beside the keepers: `catalog/etcd`, `cluster/etcd_*` and beacons | 2,540 |
+| Readers of old key files, `format/legacy`, which stored data needs | 1,390 |
+| Agreeing on the cluster file outside the catalogue | 1,520 |
+| The OutbackCDX routes | 570 |
+
+The count also has the 2,000 lines of `simulation`, which the program does not link. `catalog`, `http`, `leader`, `job` and `node` were searched by tools, but not read.
