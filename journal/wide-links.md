@@ -13,3 +13,5 @@ Then 256 and 1,000 machines must say what no fewer can:
 
 3. How long do a first night and small nights take there, with this release's passes?
 4. Is a table of 3 TB exact when all machines read it at once, and again after one is destroyed in the middle of a night?
+
+No more than 500 machines could be had, so those get these questions, with 1.5 TB.
