@@ -149,6 +149,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [three-nights](three-nights.md) | Three nights on 272 and 400 machines, the loss of a rack, and why 1,000 did not commit |
 | [eight-hundred](eight-hundred.md) | Three nights of 3 TB on 800 machines, and where their time went |
 | [real-256](real-256.md) | First nights, small nights and look-ups on 256 machines, after the redesigns |
+| [wide-links](wide-links.md) | Why links idle on real machines, the roofline, and nights on 256 and 500 |
 | [a-smaller-leader](a-smaller-leader.md) | What left `job` and `leader`, and which rules could not |
 | [what-leading-costs](what-leading-costs.md) | The leader's calls, connections and CPU, from 16 to 10,000 simulated nodes |
 | [large-table](large-table.md) | 100 GB of captures, a day at a time, and what grew with it |

@@ -39,3 +39,19 @@ So about 30% is not sorting or packing, and no part of that is large.
 | Fewer copies and system calls for each message | Not built. By the profile they are under 2% together. The price of a call is in waking three threads |
 
 **The rig overstates the CPU on thin links.** At 100 Mbit/s the timers of its token buckets had 14% of the nodes' samples, against 3% at 1 Gbit/s. The kernel charges them to whichever process they interrupt.
+
+## A second look
+
+Three nodes of eight cores again, on a busy machine, with all files on tmpfs. These are single runs.
+
+**A file on tmpfs was read twice, by one thread.** A write through a mapping sets no time there, so only a second read could show one. Now a lease proves that the file has no writer at the start and at the end,
+and inotify that none came between. Reading took 0.7 s for 1.3, and the job 3.1 s for 3.9, with 33 s of CPU for 36. The two builds differ in other ways too.
+A file that is opened for writing meanwhile is now refused even if nothing was written. One under 16 MiB, or that cannot be leased or watched, is still read twice.
+
+The threads' sleep was then summed by its stack, for one node in a job of 4 s:
+
+| Thread-seconds | Where | Now |
+|---|---|---|
+| 5.2 | All threads of the sort paused for a single merge | They pause only for as many merges as there are cores. The gain was not timed |
+| 1.6 | `malloc` grows a heap while another thread populates huge pages, and both need the address space's lock | Open. A larger `M_TOP_PAD` may do |
+| 1.4 | A lock in the readers' path, probably the sampler's | Open |

@@ -33,3 +33,5 @@ middle also needs what no other part has: memory for slices that it does not own
 
 Time a merge on 1,000 machines first. If its cores are full of calls, let a holder ask one node of each group for the slices of all of that group's origins, and let that node fetch from each origin once for
 all the holders that it serves. Pulling keeps the rules for slow nodes, and a holder that loses the middle node can call the origins itself.
+
+On [500 machines](wide-links.md) a merge of 0.1% took 6.2 s, in which cores were 62% idle and a median process used 1.0 s. So calls do not fill the cores there either, and it is still not built.
