@@ -1,4 +1,4 @@
-"""Writes the data folders that test_upgrade.py opens. Run it once for each release, with that binary:
+"""Writes the data folders that test_upgrade.py opens. It was run with each release up to 0.7.0:
 
 PREFIXSORT_BINARY=prefixsort-0.2.0 /usr/bin/python3 tests/stored_by_release.py
 """
