@@ -134,3 +134,10 @@ def test_delete_takes_lines_as_they_were_posted_or_answered(collection):
     assert collection.query(url="example.org", fl="filename").split() == ["twin.warc.gz", "b.warc.gz"]
     collection.post("org,example)/ 20050614070159", "/delete?recanonicalize=0")
     assert collection.years("example.org/*") == [2009, 2021]
+
+
+def test_a_capture_that_is_deleted_while_taken_down_stays_deleted(collection, shared_cluster, tmp_path):
+    shared_cluster.run("takedown", "add", tmp_path.name, "--url", "example.org")
+    assert collection.post(POSTED.splitlines()[1], "/delete") == b"Deleted 1 records\n"
+    shared_cluster.run("takedown", "lift", tmp_path.name, "1")
+    assert collection.years() == [2009, 2020]

@@ -22,7 +22,8 @@ TableRead::TableRead(ClusterClient& client, const std::string& name, const Selec
     : tables_(client, name, narrowed(std::move(options), selection)),
       part_(selection.part ? std::optional(find_part(tables_.head(), *selection.part)) : std::nullopt),
       options_{.slices = part_ ? std::vector{part_->slice} : tables_.head().everything(),
-               .bounds = bounds_of(selection)},
+               .bounds = bounds_of(selection),
+               .as_stored = selection.as_stored},
       limit_(selection.limit) {}
 
 }  // namespace prefixsort

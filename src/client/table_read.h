@@ -11,6 +11,7 @@ struct Selection {
   std::string prefix;
   KeyBounds bounds;
   uint64_t limit = UINT64_MAX;  // only the first so many
+  bool as_stored = false;       // with those that are taken down; not for a view
 };
 
 // An open table or view, and a selection of its keys.

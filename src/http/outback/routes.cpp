@@ -53,10 +53,11 @@ void post(const ApiCall& call) {
 }
 
 // Adds the stored lines with this one's key and time, and with its file and offset if it has any.
+// Those that are taken down must go too, or a lift would bring them back.
 void find_captures(const ApiCall& call, const CdxLine& wanted, std::string& found) {
   std::string lines;
   TableRead(call.client, call.names[0],
-            {.prefix = fmt::format("{} {} ", wanted.urlkey(), wanted.timestamp())})
+            {.prefix = fmt::format("{} {} ", wanted.urlkey(), wanted.timestamp()), .as_stored = true})
       .write_lines([&](std::string_view more) {
         if (lines.append(more).size() + found.size() > 2 * kMostSmallPostBytes)
           throw HttpError(413,
