@@ -7,7 +7,7 @@ count and code the repeats and literals that it was handed. No search could win 
 
 ## What was chosen
 
-A block method of our own, [fields](../docs/formats.md#fields). It costs a decoder of 45 lines for ever, and file versions 3 and 4, which only files with such a block get.
+A block method of our own, [fields](../src/format/field_codec.cpp). It costs a decoder of 45 lines for ever, and file versions 3 and 4, which only files with such a block get.
 
 - Repeats are sought only where a field starts, about ten times a line. The places come from bit masks and are listed first, so one look-up need not wait for the last.
 - A copy names its source by counting copies back, and its lengths are stored XOR that copy's. A field like that of the line before is three zeros, so plain Huffman codes suffice.
