@@ -45,7 +45,7 @@ inline std::string lower_case(std::string_view text) {
 }
 
 inline bool is_digits(std::string_view text) {
-  return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
+  return !text.empty() && std::ranges::all_of(text, [](char byte) { return byte >= '0' && byte <= '9'; });
 }
 
 }  // namespace prefixsort

@@ -22,6 +22,7 @@ constexpr size_t kMostWords = 48;
 // Spaces beyond those lie in the first word, which is part of the URL.
 std::vector<std::string_view> last_words(std::string_view text) {
   std::vector<std::string_view> words;
+  words.reserve(kMostWords + 1);
   for (size_t space = 0; words.size() < kMostWords && (space = text.rfind(' ')) != std::string_view::npos;) {
     words.push_back(text.substr(space + 1));
     text = text.substr(0, space);
@@ -157,14 +158,15 @@ CdxColumns parse_cdx_columns(std::string_view urlkey, std::string_view text) {
   const Layout* layout = find_layout(tail);
 
   CdxColumns columns{.is_whole = url_end && layout != nullptr};
+  columns.fields.reserve(cdx_column_names().size() + 2);  // a line adds its key and timestamp
   if (url_end) {
-    columns.fields["url"] = joined(head.first(*url_end));
-    columns.fields["mime"] = joined(head.subspan(*url_end));
+    columns.fields.push_back({"url", joined(head.first(*url_end))});
+    columns.fields.push_back({"mime", joined(head.subspan(*url_end))});
   }
-  columns.fields["status"] = words[*digest - 1];
-  columns.fields["digest"] = words[*digest];
+  columns.fields.push_back({"status", words[*digest - 1]});
+  columns.fields.push_back({"digest", words[*digest]});
   for (size_t at = 0; layout != nullptr && at < tail.size(); ++at)
-    columns.fields[std::string((*layout)[at])] = tail[at];
+    columns.fields.push_back({(*layout)[at], tail[at]});
   return columns;
 }
 

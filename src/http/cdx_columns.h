@@ -3,15 +3,19 @@
 #include <string_view>
 #include <vector>
 
-#include "client/json.h"
-
 namespace prefixsort {
 
 // All that a CDX line may have after its timestamp, by pywb's names.
 const std::vector<std::string_view>& cdx_column_names();
 
+struct CdxField {
+  std::string_view name;
+  std::string_view value;
+  bool is_string = true;  // or else the value is some other JSON
+};
+
 struct CdxColumns {
-  Json fields = Json::object();  // only those that are certain
+  std::vector<CdxField> fields;  // only those that are certain
   bool is_whole = false;
 };
 

@@ -6,11 +6,24 @@
 #include <map>
 #include <random>
 
+#include "client/json.h"
 #include "http/ascii.h"
 #include "http/surt.h"
 
 namespace prefixsort {
 namespace {
+
+struct Columns {
+  Json fields = Json::object();
+  bool is_whole = false;
+};
+
+Columns columns_of(std::string_view urlkey, std::string_view text) {
+  const CdxColumns parsed = parse_cdx_columns(urlkey, text);
+  Columns columns{.is_whole = parsed.is_whole};
+  for (const CdxField& field : parsed.fields) columns.fields[std::string(field.name)] = field.value;
+  return columns;
+}
 
 TEST(CdxColumns, AFieldIsRightOrLeftOut) {
   const std::map<std::string_view, std::vector<std::string_view>> values = {
@@ -59,7 +72,7 @@ TEST(CdxColumns, AFieldIsRightOrLeftOut) {
     static const boost::regex disguised(R"(QBYJ \S+ \D+ \d+ (01|2020) \S+ (\S+ \S+ \S+ )?$)");
     if (has_spaced_tail && !wanted.contains("length") && boost::regex_search(text, disguised)) continue;
     if (random() % 2 == 0) text.pop_back();
-    const auto [fields, is_whole] = parse_cdx_columns(to_surt(wanted.value("url", "")), text);
+    const auto [fields, is_whole] = columns_of(to_surt(wanted.value("url", "")), text);
     if (!has_spaced_tail) {
       ASSERT_EQ(fields.dump(), wanted.dump()) << text;
       ASSERT_TRUE(is_whole) << text;
@@ -76,7 +89,7 @@ TEST(CdxColumns, TheUsualColumnsAreReadByPosition) {
     for (const char* digest : {"3I42H3S6NNFQ2MSVX7XZKYAYSCX5QBYJ", "-", "0", "sha1:a/b="}) {
       for (const char* tail : {" - - 5 6 f", " - - - 6 f", " 2 A 5 6 f"}) {
         const std::string text = "u odd " + status + " " + digest + tail;
-        const Json fields = parse_cdx_columns("k", text).fields;
+        const Json fields = columns_of("k", text).fields;
         EXPECT_EQ(fields.value("status", "none"), status) << text;
         EXPECT_EQ(fields.value("offset", ""), "6") << text;
       }
@@ -87,13 +100,13 @@ TEST(CdxColumns, TheUsualColumnsAreReadByPosition) {
 TEST(CdxColumns, OnlyTheKeyTellsAListOfTypesFromTheEndOfAUrl) {
   const std::string_view text = "http://a.org/a text/plain, text/html 200 D 5";
   for (const char* url : {"http://a.org/a", "http://a.org/a text/plain,"})
-    EXPECT_EQ(parse_cdx_columns(to_surt(url), text).fields.value("url", ""), url);
-  EXPECT_EQ(parse_cdx_columns("other", text).fields.dump(), R"({"status":"200","digest":"D","length":"5"})");
+    EXPECT_EQ(columns_of(to_surt(url), text).fields.value("url", ""), url);
+  EXPECT_EQ(columns_of("other", text).fields.dump(), R"({"status":"200","digest":"D","length":"5"})");
 }
 
 TEST(CdxColumns, ALineWithoutOnePlaceForItsDigestHasNoFields) {
   for (const std::string_view text : {"", "u 200", "u text/html 200 - - - - 333 2020 a.gz"})
-    EXPECT_TRUE(parse_cdx_columns("k", text).fields.empty()) << text;
+    EXPECT_TRUE(columns_of("k", text).fields.empty()) << text;
 }
 
 }  // namespace

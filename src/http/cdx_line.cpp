@@ -6,8 +6,8 @@
 #include <boost/regex.hpp>
 
 #include "base/error.h"
+#include "client/json.h"
 #include "http/ascii.h"
-#include "http/cdx_columns.h"
 
 namespace prefixsort {
 namespace {
@@ -42,41 +42,103 @@ Json parse_object(std::string_view text) {
   }
 }
 
+// Whether JSON in ASCII has it as it is. With no early exit, the loop runs on vectors.
+bool needs_no_escape(std::string_view text) {
+  uint8_t found = 0;
+  for (const char byte : text) {
+    found |= static_cast<uint8_t>(static_cast<uint8_t>(byte - ' ') > '~' - ' ') |
+             static_cast<uint8_t>(byte == '"') | static_cast<uint8_t>(byte == '\\');
+  }
+  return found == 0;
+}
+
+// Both skip spaces first.
+bool take_sign(std::string_view& text, char sign) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  return take_prefix(text, {&sign, 1});
+}
+
+bool take_plain_string(std::string_view& text, std::string_view& value) {
+  if (!take_sign(text, '"')) return false;
+  value = text.substr(0, text.find('"'));
+  text.remove_prefix(value.size());
+  return take_sign(text, '"') && needs_no_escape(value);
+}
+
+// Nearly every line has only a few strings without escapes, and a tree of those would take most of a scan's
+// time.
+bool read_plain_object(std::string_view text, std::vector<CdxField>& fields) {
+  constexpr size_t kMostFields = 20;
+  fields.reserve(kMostFields);
+  if (!take_sign(text, '{')) return false;
+  do {
+    CdxField field;
+    if (!take_plain_string(text, field.name) || !take_sign(text, ':') ||
+        !take_plain_string(text, field.value) || fields.size() == kMostFields ||
+        std::ranges::count(fields, field.name, &CdxField::name) > 0)
+      return false;
+    fields.push_back(field);
+  } while (take_sign(text, ','));
+  return take_sign(text, '}') && trimmed(text, " \r").empty();
+}
+
+void add_json(std::string& line, std::string_view text, bool is_string) {
+  if (is_string && needs_no_escape(text)) {
+    ((line += '"') += text) += '"';
+  } else {
+    line += (is_string ? Json(text) : Json::parse(text)).dump(-1, ' ', true, Json::error_handler_t::replace);
+  }
+}
+
 }  // namespace
 
 CdxLine::CdxLine(std::string_view text)
     : text_(text), urlkey_(take_word(text)), timestamp_(take_word(text)), rest_(text) {}
 
-const Json& CdxLine::fields() const {
-  if (!fields_.is_null()) return fields_;
-  fields_ = {{"urlkey", urlkey_}, {"timestamp", timestamp_}};
-  Json more;
+std::span<const CdxField> CdxLine::fields() const {
+  if (!fields_.empty()) return fields_;
+  const std::initializer_list<CdxField> first = {{"urlkey", urlkey_}, {"timestamp", timestamp_}};
   if (is_cdxj()) {
-    more = parse_object(rest_);
-    if (more.is_discarded() && rest_.size() <= kMostMendedBytes)
-      more = parse_object(with_valid_unicode(rest_));
-    is_understood_ = more.is_object();
-    if (!is_understood_) more = Json::object();
+    fields_ = first;
+    is_understood_ = read_plain_object(rest_, fields_);
+    if (!is_understood_) {
+      fields_ = first;
+      is_understood_ = read_any_object();
+    }
   } else {
     CdxColumns columns = parse_cdx_columns(urlkey_, rest_);
-    more = std::move(columns.fields);
+    fields_ = std::move(columns.fields);
+    fields_.insert(fields_.begin(), first);
     is_understood_ = columns.is_whole;
   }
-  if (!is_understood_ && !rest_.empty()) more["rest"] = rest_;
-  for (const auto& [name, value] : more.items()) fields_.emplace(name, std::move(value));
+  if (!is_understood_ && !rest_.empty()) fields_.push_back({"rest", rest_});
   return fields_;
 }
 
-std::optional<std::string> CdxLine::field(std::string_view name) const {
-  if (name == "urlkey") return std::string(urlkey_);
-  if (name == "timestamp") return std::string(timestamp_);
-  auto found = fields().find(std::string(name));
-  for (const auto& [waybacks, pywbs] : kWaybackNames) {
-    if (found == fields().end() && pywb_name(name) == pywbs)
-      found = fields().find(std::string(name == pywbs ? waybacks : pywbs));
+bool CdxLine::read_any_object() const {
+  Json object = parse_object(rest_);
+  if (object.is_discarded() && rest_.size() <= kMostMendedBytes)
+    object = parse_object(with_valid_unicode(rest_));
+  if (!object.is_object()) return false;
+  for (const auto& [name, value] : object.items()) {
+    if (name == "urlkey" || name == "timestamp") continue;
+    fields_.push_back({keep(name),
+                       keep(value.is_string() ? std::move(value.get_ref<std::string&>()) : value.dump()),
+                       value.is_string()});
   }
-  if (found == fields().end()) return std::nullopt;
-  return found->is_string() ? found->get<std::string>() : found->dump();
+  return true;
+}
+
+std::optional<std::string_view> CdxLine::field(std::string_view name) const {
+  if (name == "urlkey") return urlkey_;
+  if (name == "timestamp") return timestamp_;
+  const std::span<const CdxField> all = fields();
+  auto found = std::ranges::find(all, name, &CdxField::name);
+  for (const auto& [waybacks, pywbs] : kWaybackNames) {
+    if (found == all.end() && pywb_name(name) == pywbs)
+      found = std::ranges::find(all, name == pywbs ? waybacks : pywbs, &CdxField::name);
+  }
+  return found == all.end() ? std::nullopt : std::optional(found->value);
 }
 
 bool CdxLine::is_understood() const {
@@ -84,9 +146,9 @@ bool CdxLine::is_understood() const {
   return is_understood_;
 }
 
-std::optional<std::string> CdxLine::certain_field(std::string_view name) const {
+std::optional<std::string_view> CdxLine::certain_field(std::string_view name) const {
   constexpr size_t kShownBytes = 200;
-  std::optional<std::string> value = field(name);
+  const std::optional<std::string_view> value = field(name);
   if (!value && !is_understood() && !rest_.empty()) {
     fail(Fault::kUsage,
          "the field '{}' cannot be told in a line that is neither simple CDXJ nor CDX with clear columns. "
@@ -105,9 +167,25 @@ void CdxLine::check_can_have(std::string_view name) const {
   }
 }
 
-void CdxLine::set_field(const std::string& name, const std::string& value) {
+void CdxLine::set_field(std::string_view name, std::string_view value) {
   fields();
-  fields_[name] = value;
+  const auto found = std::ranges::find(fields_, name, &CdxField::name);
+  const CdxField field{keep(std::string(name)), keep(std::string(value))};
+  (found == fields_.end() ? fields_.emplace_back() : *found) = field;
+}
+
+std::string to_json_line(std::span<const CdxField> fields) {
+  constexpr size_t kUsualBytes = 512;
+  std::string line;
+  line.reserve(kUsualBytes);
+  line += '{';
+  for (const CdxField& field : fields) {
+    if (line.size() > 1) line += ',';
+    add_json(line, field.name, true);
+    add_json(line += ':', field.value, field.is_string);
+  }
+  line += "}\n";
+  return line;
 }
 
 std::string_view pywb_name(std::string_view name) {

@@ -47,14 +47,9 @@ std::string without_white_space(const std::string& url) {
 void check_escapes(const CdxLine& line) {
   constexpr int kMostEscapes = 128 << 10;
   const auto is_escaped = [](char byte) { return static_cast<uint8_t>(byte - ' ') > '~' - ' '; };
-  if (std::ranges::count_if(line.text(), is_escaped) > kMostEscapes)
+  if (line.text().size() > kMostEscapes && std::ranges::count_if(line.text(), is_escaped) > kMostEscapes)
     fail(Fault::kUsage, "a line has over {} bytes that are not printable ASCII; ask for it as stored",
          kMostEscapes);
-}
-
-// As pywb does. Its clients would take other bytes for Latin-1, and some of them for line ends.
-std::string to_ascii_line(const Json& json) {
-  return json.dump(-1, ' ', true, Json::error_handler_t::replace) + "\n";
 }
 
 }  // namespace
@@ -217,24 +212,20 @@ std::string CdxQuery::format(const CdxLine& line) const {
   if (output_ == Output::kStored && !resolves_revisits_) return fmt::format("{}\n", line.text());
   const bool gives_cdxj = output_ == Output::kCdxj || (output_ == Output::kStored && line.is_cdxj());
   if (gives_cdxj || output_ == Output::kJson) check_escapes(line);
-  if (gives_cdxj) {
-    Json rest = line.fields();
-    rest.erase("urlkey");
-    rest.erase("timestamp");
-    return fmt::format("{} {} {}", line.urlkey(), line.timestamp(), to_ascii_line(rest));
-  }
+  if (gives_cdxj)
+    return fmt::format("{} {} {}", line.urlkey(), line.timestamp(), to_json_line(line.fields().subspan(2)));
   if (output_ == Output::kJson) {
-    Json chosen = Json::object();
+    std::vector<CdxField> chosen;
     for (const std::string& name : fields_) {
-      if (const auto value = line.certain_field(name)) chosen[name] = *value;
+      if (const auto value = line.certain_field(name)) chosen.push_back({name, *value});
     }
-    return to_ascii_line(fields_.empty() ? line.fields() : chosen);
+    return to_json_line(fields_.empty() ? line.fields() : chosen);
   }
   if (fields_.empty() && !line.is_understood()) return fmt::format("{}\n", line.text());
-  std::vector<std::string> values;
+  std::vector<std::string_view> values;
   for (const std::string& name : fields_) values.push_back(line.certain_field(name).value_or("-"));
   if (fields_.empty()) {
-    for (const auto& [name, value] : line.fields().items()) values.push_back(line.field(name).value_or("-"));
+    for (const CdxField& field : line.fields()) values.push_back(field.value);
   }
   std::string text = fmt::to_string(fmt::join(values, " "));
   std::ranges::replace(text, '\n', ' ');  // a JSON string may have one

@@ -34,16 +34,15 @@ bool CdxCollapser::keeps(const CdxLine& line) {
   for (size_t at = 0; Field & field : fields_) {
     if (at++ == first_open) ++settled_;
     if (line.is_understood()) line.check_can_have(field.name);
-    const std::optional<std::string> value = line.field(field.name);
-    const auto hash =
-        value ? std::optional(hash_of(std::string_view(*value).substr(0, field.bytes))) : std::nullopt;
+    const std::optional<std::string_view> value = line.field(field.name);
+    const auto hash = value ? std::optional(hash_of(value->substr(0, field.bytes))) : std::nullopt;
     if (std::exchange(field.last, hash) == hash && hash) return false;
   }
   if (time_digits_ == 0) return true;
   const std::string time = fmt::format("{} {}", line.urlkey(), line.timestamp().substr(0, time_digits_));
-  const std::string text = line.field("status").value_or("");
+  const std::string_view text = line.field("status").value_or("");
   unsigned status = UINT_MAX;  // if it is no number, as in a revisit
-  std::from_chars(text.data(), text.data() + text.size(), status);
+  std::from_chars(text.begin(), text.end(), status);
   if (first_open == fields_.size() || (first_open == fields_.size() + 1 && time != last_time_)) ++settled_;
   if (std::exchange(last_time_, time) == time && status >= best_status_) return false;
   best_status_ = status;
@@ -52,7 +51,7 @@ bool CdxCollapser::keeps(const CdxLine& line) {
 
 void RevisitResolver::resolve(CdxLine& line) {
   constexpr size_t kMostBytes = 1 << 20;
-  const std::string digest = line.field("digest").value_or("-");
+  const std::string_view digest = line.field("digest").value_or("-");
   const bool is_revisit = line.field("mime") == "warc/revisit";
   const Hash128 hash = hash_of(digest);
   const auto found = by_digest_.find(hash);

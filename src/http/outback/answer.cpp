@@ -1,6 +1,7 @@
 #include "http/outback/answer.h"
 
 #include <charconv>
+#include <variant>
 
 #include "http/cdx_routes.h"
 
@@ -8,6 +9,22 @@ namespace prefixsort {
 namespace {
 
 struct HadEnough : std::exception {};
+
+// Nothing if it would be a number, and the line lacks it.
+using Value = std::optional<std::variant<std::string_view, int64_t>>;
+
+Value value_of(const CdxLine& line, std::string_view name) {
+  name = own_field_name(name);
+  if (name == "range") fail(Fault::kUsage, "the field 'range' is not supported; ask for offset and length");
+  const std::string_view text = line.certain_field(name).value_or("-");
+  if (name == "digest") return text.substr(text.find(':') + 1);
+  if (name != "timestamp" && name != "status" && !name.ends_with("length") && !name.ends_with("offset"))
+    return text;
+  if (text == "-") return name == "status" ? Value(0) : std::nullopt;
+  int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? Value(number) : Value(text);
+}
 
 }  // namespace
 
@@ -37,32 +54,24 @@ void OutbackAnswer::write(std::string_view line) {
 }
 
 std::string_view own_field_name(std::string_view name) {
-  static const std::map<std::string_view, std::string_view> names = {{"redirecturl", "redirect"},
-                                                                     {"originalLength", "orig.length"},
-                                                                     {"originalOffset", "orig.offset"},
-                                                                     {"originalFilename", "orig.filename"}};
-  const auto found = names.find(name);
-  return found == names.end() ? pywb_name(name) : found->second;
+  if (name == "redirecturl") return "redirect";
+  if (name == "originalLength") return "orig.length";
+  if (name == "originalOffset") return "orig.offset";
+  if (name == "originalFilename") return "orig.filename";
+  return pywb_name(name);
 }
 
 Json outback_field(const CdxLine& line, std::string_view name) {
-  name = own_field_name(name);
-  if (name == "range") fail(Fault::kUsage, "the field 'range' is not supported; ask for offset and length");
-  std::string text = line.certain_field(name).value_or("-");
-  if (name == "digest") return text.substr(text.find(':') + 1);
-  if (name != "timestamp" && name != "status" && !name.ends_with("length") && !name.ends_with("offset"))
-    return text;
-  if (text == "-") return name == "status" ? Json(0) : Json();
-  int64_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  return error == std::errc() && end == text.data() + text.size() ? Json(number) : Json(text);
+  const Value value = value_of(line, name);
+  return value ? std::visit([](auto some) { return Json(some); }, *value) : Json();
 }
 
 std::string outback_text(const CdxLine& line, std::string_view name) {
-  const Json value = outback_field(line, name);
-  if (!value.is_string()) return value.is_null() ? "-" : value.dump();
-  std::string text = value;
-  std::ranges::replace(text, '\n', ' ');  // a JSON string may have one
+  const auto value = value_of(line, name).value_or("-");
+  if (const auto* number = std::get_if<int64_t>(&value)) return fmt::to_string(*number);
+  std::string text(std::get<std::string_view>(value));
+  if (text.find('\n') != std::string::npos)
+    std::ranges::replace(text, '\n', ' ');  // a JSON string may have one
   return text;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/json.h"
 #include "http/cdx_line.h"
 #include "http/read_response.h"
 

@@ -16,13 +16,13 @@ constexpr size_t kTimestampDigits = 14;
   fail(Fault::kBadInput, "nothing was done, since a line {}. At line: {}", why, line.substr(0, kShownBytes));
 }
 
-std::string key_of(const CdxLine& line, const std::string& url) {
+std::string key_of(const CdxLine& line, std::string_view url) {
   if (const auto method = line.field("method"))
-    return to_surt(with_request_body(url, *method, line.field("requestBody").value_or("")));
+    return to_surt(with_request_body(std::string(url), *method, line.field("requestBody").value_or("")));
   // In a CDX line, only the indexer's key has the request's body.
   const size_t query = line.urlkey().find('?');
   if (line.urlkey().find("__wb_method=", query) == std::string_view::npos) return to_surt(url);
-  return to_surt(url.substr(0, url.find_first_of("?#")).append(line.urlkey().substr(query)));
+  return to_surt(std::string(url.substr(0, url.find_first_of("?#"))).append(line.urlkey().substr(query)));
 }
 
 }  // namespace
@@ -36,11 +36,11 @@ std::optional<std::string> to_stored_capture(std::string_view posted) {
   const std::string_view time = line.timestamp();
   if (!is_digits(time) || time.size() > kTimestampDigits)
     refuse(posted, "has no timestamp of up to 14 digits");
-  const std::optional<std::string> url = line.field("url");
+  const std::optional<std::string_view> url = line.field("url");
   if (!url || !line.is_understood()) refuse(posted, "is neither CDX with clear columns nor CDXJ with a url");
   std::string rest(time.end(), posted.end());
   // A digest loses its "sha1:", so that filters and `collapse` see what answers show.
-  const std::string digest = line.field("digest").value_or("");
+  const std::string_view digest = line.field("digest").value_or("");
   const size_t at = rest.find(fmt::format("{0}{1}{0}", line.is_cdxj() ? '"' : ' ', digest));
   if (at != std::string::npos) rest.erase(at + 1, digest.find(':') + 1);
   std::string stored = fmt::format("{} {:0<{}}{}", key_of(line, *url), time, kTimestampDigits, rest);

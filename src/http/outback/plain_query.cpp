@@ -1,5 +1,3 @@
-#include <fmt/ranges.h>
-
 #include "http/ascii.h"
 #include "http/outback/answer.h"
 #include "http/outback/captures.h"
@@ -81,10 +79,10 @@ class PlainAnswer : public OutbackAnswer {
     } else if (output_ == "json" || output_ == "jsondict") {
       put((std::exchange(has_rows_, true) ? "," : "") + to_compact(json_row(line)));
     } else {
-      std::vector<std::string> values;
-      values.reserve(fields_.size());
-      for (const std::string_view name : fields_) values.push_back(outback_text(line, name));
-      put(fmt::format("{}\n", fmt::join(values, " ")));
+      row_.clear();
+      for (const std::string_view name : fields_) (row_ += outback_text(line, name)) += ' ';
+      if (!row_.empty()) row_.pop_back();
+      put(row_ += '\n');
     }
     return true;
   }
@@ -105,9 +103,9 @@ class PlainAnswer : public OutbackAnswer {
       const std::string text = outback_text(line, name);
       if (name != "urlkey" && name != "timestamp" && text != "-") object[std::string(name)] = text;
     }
-    for (const auto& [name, value] : line.fields().items()) {
+    for (const auto& [name, value, is_string] : line.fields()) {
       if (has_all_fields_ && std::ranges::count(fields_, pywb_name(name), own_field_name) == 0)
-        object[name] = value;
+        object[std::string(name)] = is_string ? Json(value) : Json::parse(value);
     }
     return object;
   }
@@ -115,6 +113,7 @@ class PlainAnswer : public OutbackAnswer {
   std::vector<std::string_view> fields_;
   bool has_all_fields_ = false;
   std::string output_;
+  std::string row_;
   bool has_rows_ = false;
 };
 
