@@ -20,7 +20,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [many-origins](many-origins.md) | How to pack the small slices of a thousand origins |
 | [before-the-exchange](before-the-exchange.md) | Shortening the time in which links wait for the sort and the plan |
 | [sending-while-sorting](sending-while-sorting.md) | A job is planned once its input is read, and a long sort goes in stages |
-| [planning-while-reading](planning-while-reading.md) | Plain files are planned for at half, from probes; an origin's roofline |
+| [planning-while-reading](planning-while-reading.md) | Planning at half of the input gained nothing, and was removed; an origin's roofline |
 | [runs-in-wire-form](runs-in-wire-form.md) | An origin deals keys into buckets, and writes one packed run that is served as stored |
 | [full-links](full-links.md) | A window on each owner's calls keeps thin links full without overflowing their queues |
 | [deep-queues](deep-queues.md) | A process limits how much of its link's time its bytes may fill |

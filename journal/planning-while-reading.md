@@ -1,5 +1,7 @@
 # Planning while reading
 
+**It was built, gained nothing, and was removed.** The design lives in commit 719f1f52, with the protocol's part in 95dcb317. A source opens only when all of its input is read.
+
 ## The problem
 
 On [256 machines](real-256.md) the median node had read its input after 5 s, and then stood idle until the slowest had, at 12 s, and the plan was out.
@@ -14,7 +16,7 @@ No range can end before all input is read, since its last line may belong anywhe
 | Plan from raw samples, in the first moments | Not built. They prove too little of D: among 256 nodes a source must prove 250 MB to pay for its slices' framing. A model would learn from keys far sparser than the real ones |
 | Send a small first stage while the rest is read | Not built. It doubles the calls, and by estimate adds 3% to the bytes. With an eighth of the ranges in flight, a stage of a fifth is only 2.5% of the job. To gain 0.7 s of 9, all ranges would need owners at once |
 | Plan without the slowest nodes | Not built. Their keys may be unlike the others', and no range could start |
-| **Open a source at half of its input** | Chosen. It adds no source, and one call a node |
+| **Open a source at half of its input** | Built. It adds no source, and one call a node |
 
 The half that is read proves the credit and trains the model. It may be unlike the other half, so the planner's sample is of *probes*: 512 or more reads of 8 KiB, all through the input.
 Compressed files, S3, uploads, ordered lines, slow seeks and too little credit each make a source open only when all is read, as before.
@@ -35,7 +37,12 @@ One build, with and without the early opening, in turns. Four nodes of one core 
 
 **The commit is no sooner here.** Among four nodes the plan took only 0.09 s, and a node's link still idles while that node reads.
 A slow node's link has as much to send afterwards, however early the others start.
-It is meant for wide clusters whose readers differ, where it has not been timed by itself.
+
+It was meant for wide clusters whose readers differ. It was never timed there by itself, but 256 machines took 83.6 s [without it](real-256.md) and 83.9 s [with it](wide-links.md), in single runs on different machines.
+The plan was out at 11.3 s and the slowest machine had read at 22, and its keys held up the first ranges.
+
+So it went, and with it a source that may be *reading*, a last range that waits, and 230 lines. Its tests stay, since faults in the middle of a reading and input whose end is unlike its start are still worth testing.
+The `half_read_*` cases no longer wait for the exchange to begin before they strike, which it now cannot.
 
 ## A quicker sort of buckets
 

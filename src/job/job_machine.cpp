@@ -133,8 +133,6 @@ void JobMachine::replace_slow_origin() {
   const bool is_nearly_done = !scheduler_->needs_source_set() && 4 * owners().size() <= nodes;
   if (is_nearly_done && job_.now_ms() - progressed_ms_ < 3 * wait_ms) return;
   const NodeId origin = health.holdup();
-  // It may need as long for the second half of its input as others did for the first.
-  if (source_set()->is_reading && health.held_up_ms() < 2 * sourcing_.usual_sort_ms()) return;
   if (job_.picker.slow(origin) || job_.picker.slow_nodes().size() > nodes / 16) return;
   const std::optional<size_t> splits = sourcing_.splits_to_replace(origin);
   if (splits && can_restart(*splits, true, origin)) replace_origin(origin);

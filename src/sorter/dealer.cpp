@@ -1,7 +1,5 @@
 #include "sorter/dealer.h"
 
-#include <deque>
-
 #include "base/cpu.h"
 #include "sorter/crew.h"
 #include "sorter/splitter_tree.h"
@@ -17,7 +15,7 @@ using SpillFiles = std::array<std::shared_ptr<SpillFile>, kSpillFiles>;
 // One thread's part of every bucket. Threads share nothing but the pool and the spill files.
 class Dealer {
  public:
-  Dealer(const SplitterTree& tree, std::span<const Bucket> buckets, const Dealing& dealing)
+  Dealer(const SplitterTree& tree, const std::vector<Bucket>& buckets, const Dealing& dealing)
       : tree_(tree), buckets_(buckets), dealing_(dealing), ends_(buckets.size()), lanes_(buckets.size()) {
     for (size_t at = 0; at < buckets.size(); ++at) ends_[at].proven_bytes = buckets[at].shared_bytes + 1;
   }
@@ -43,9 +41,7 @@ class Dealer {
     if (lane.spilled.file) bucket.lines.spilled.push_back(std::move(lane.spilled));
     bucket.keys += ends_[number].keys;
     bucket.bytes += lane.earlier_bytes;
-    // All keys but the first share that much with the key before them. See `prefix_credit_of`.
-    const uint64_t unproven = bucket.shared_bytes >= 2 ? bucket.shared_bytes + 1 : UINT64_MAX;
-    bucket.prefix_credit += ends_[number].prefix_credit - std::min(ends_[number].prefix_credit, unproven);
+    bucket.prefix_credit += ends_[number].prefix_credit;
   }
 
  private:
@@ -117,7 +113,7 @@ class Dealer {
   }
 
   const SplitterTree& tree_;
-  std::span<const Bucket> buckets_;
+  const std::vector<Bucket>& buckets_;
   const Dealing& dealing_;
   std::vector<End> ends_;
   std::vector<Lane> lanes_;
@@ -140,6 +136,17 @@ std::vector<std::string> splitters_for(Chunk& first, Bucket& parent, const Deali
   std::ranges::sort(splitters);
   splitters.erase(std::ranges::unique(splitters).begin(), splitters.end());
   return splitters;
+}
+
+std::vector<Bucket> empty_buckets(const Bucket& parent, const std::vector<std::string>& splitters) {
+  std::vector<Bucket> buckets(splitters.size() + 1);
+  for (size_t at = 0; at < splitters.size(); ++at) {
+    const std::string& lower = at == 0 ? parent.lower_bound : splitters[at - 1];
+    buckets[at].shared_bytes = common_prefix(lower, splitters[at]);
+    buckets[at].has_one_key = holds_one_key(lower, splitters[at]);
+  }
+  buckets.back().shared_bytes = parent.shared_bytes;
+  return buckets;
 }
 
 }  // namespace
@@ -175,32 +182,17 @@ void LineSample::draw_from(std::string_view lines) {
   });
 }
 
-std::vector<Bucket> cut_into_buckets(Bucket& parent, Chunk& first, const Dealing& dealing) {
-  std::vector<std::string> splitters = splitters_for(first, parent, dealing);
-  std::vector<Bucket> buckets(splitters.size() + 1);
-  buckets.front().lower_bound = std::move(parent.lower_bound);
-  for (size_t at = 0; at < splitters.size(); ++at) {
-    buckets[at].shared_bytes = common_prefix(buckets[at].lower_bound, splitters[at]);
-    buckets[at].has_one_key = holds_one_key(buckets[at].lower_bound, splitters[at]);
-    buckets[at + 1].lower_bound = std::move(splitters[at]);
-  }
-  buckets.back().shared_bytes = parent.shared_bytes;
-  return buckets;
-}
-
-void deal(std::unique_ptr<Chunk> first, const ReadLines& read, std::span<Bucket> buckets,
-          const Dealing& dealing, LineSample& sample, Totals* totals) {
-  std::vector<std::string_view> splitters;
-  for (const Bucket& bucket : buckets.subspan(1)) splitters.emplace_back(bucket.lower_bound);
-  const SplitterTree tree(std::move(splitters));
+std::vector<Bucket> deal(std::unique_ptr<Chunk> first, const ReadLines& read, Bucket& parent,
+                         const Dealing& dealing, LineSample& sample, Totals* totals) {
+  SplitterTree tree(splitters_for(*first, parent, dealing));
+  std::vector<Bucket> buckets = empty_buckets(parent, tree.splitters());
   SpillFiles files;
   for (auto& file : files) file = std::make_shared<SpillFile>(dealing.spilling);
   std::mutex mutex;
-  std::deque<Dealer> dealers;
   Crew crew;
   crew.run(dealing.threads, [&] {
+    Dealer dealer(tree, buckets, dealing);
     std::unique_lock lock(mutex);
-    Dealer& dealer = dealers.emplace_back(tree, buckets, dealing);
     std::unique_ptr<Chunk> chunk =
         first ? std::move(first) : std::make_unique<Chunk>(Chunk::kMinBytes, totals != nullptr);
     for (bool more = true; more; lock.lock()) {
@@ -211,11 +203,20 @@ void deal(std::unique_ptr<Chunk> first, const ReadLines& read, std::span<Bucket>
       dealing.progress(chunk->bytes());
       more = !crew.has_failed() && chunk->fill(read, 1);
     }
+    for (size_t at = 0; at < buckets.size(); ++at) dealer.move_into(buckets[at], at);
   });
   for (const auto& file : files) file->finish();
-  for (Dealer& dealer : dealers) {
-    for (size_t at = 0; at < buckets.size(); ++at) dealer.move_into(buckets[at], at);
+
+  std::vector<std::string> splitters = std::move(tree).take_splitters();
+  for (size_t at = 0; at < buckets.size(); ++at) {
+    Bucket& bucket = buckets[at];
+    bucket.lower_bound = std::move(at == 0 ? parent.lower_bound : splitters[at - 1]);
+    // All keys but the first share that much with the key before them. See `prefix_credit_of`.
+    const uint64_t unproven = bucket.shared_bytes >= 2 ? bucket.shared_bytes + 1 : UINT64_MAX;
+    bucket.prefix_credit -= std::min(bucket.prefix_credit, unproven);
   }
+  std::erase_if(buckets, [](const Bucket& bucket) { return bucket.keys == 0; });
+  return buckets;
 }
 
 }  // namespace prefixsort

@@ -28,7 +28,7 @@ class LineSample {
 
   size_t size() const { return keys_.size(); }
   uint64_t bytes() const { return text_.size() + size(); }  // with LFs
-  // It is valid until more are added.
+  // Nothing may be added afterwards.
   SortedKeyCursor sorted() { return {text_.view().data(), keys_}; }
 
  private:
@@ -59,12 +59,10 @@ struct Dealing {
   std::function<void(uint64_t)> progress;
 };
 
-// Empty buckets that cut up `parent`. Splitters come from the first of its lines, and from its sample.
-std::vector<Bucket> cut_into_buckets(Bucket& parent, Chunk& first, const Dealing& dealing);
-
-// Deals the lines of `first` and then all that `read` gives. The buckets change only once all are read. It
-// draws `sample`, and adds to `totals` if they are given, in which case `first` must have added up.
-void deal(std::unique_ptr<Chunk> first, const ReadLines& read, std::span<Bucket> buckets,
-          const Dealing& dealing, LineSample& sample, Totals* totals = nullptr);
+// Deals the lines of `first` and then all that `read` gives, which lie within the bounds of `parent`.
+// Splitters come from `first` and from the parent's sample. Returns the buckets that are not empty, draws
+// `sample`, and adds to `totals` if they are given, in which case `first` must have added up.
+std::vector<Bucket> deal(std::unique_ptr<Chunk> first, const ReadLines& read, Bucket& parent,
+                         const Dealing& dealing, LineSample& sample, Totals* totals = nullptr);
 
 }  // namespace prefixsort

@@ -1,12 +1,10 @@
 #include "sorter/sample_sorter.h"
 
 #include <cmath>
-#include <deque>
 
 #include "format/cdx_fold.h"
 #include "sorter/crew.h"
 #include "sorter/sort_chunks.h"
-#include "sorter/weighed_sample.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
@@ -21,7 +19,28 @@ constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
 constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files
 
-bool is_empty(const Bucket& bucket) { return bucket.keys == 0; }
+// Passes on lines with a guess of the front-coded bytes around them. A repeated key takes next to none.
+class WeighedSample {
+ public:
+  WeighedSample(uint64_t step_bytes, const TakeSampleKey& take) : picker_{step_bytes}, take_(take) {}
+
+  void draw_from(std::string_view lines) {
+    const std::scoped_lock lock(mutex_);
+    const char* last = nullptr;
+    picker_.pick(lines, [&](std::string_view key) {
+      if (std::exchange(last, key.data()) == key.data()) return;  // a long line is picked many times
+      const uint64_t hash = checksum(key);
+      if (std::exchange(recent_[hash % recent_.size()], hash) != hash)
+        take_(key, std::max(picker_.step_bytes, key.size()) * 3 / 4);
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  LinePicker picker_;
+  const TakeSampleKey& take_;
+  std::array<uint64_t, 1024> recent_{};
+};
 
 ReadLines lines_of(StoredLineReader& reader) { return std::bind_front(&StoredLineReader::read, &reader); }
 
@@ -81,10 +100,8 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
   const auto bytes = static_cast<uint64_t>(static_cast<double>(options_.expected_bytes) * input.expansion());
   WeighedSample planners_sample(
       std::clamp<uint64_t>(bytes / kSampleKeys, 1 << 10, options_.memory_bytes >> 9), options_.sample);
-  std::atomic<uint64_t> read_bytes = 0;
   const ReadLines read = [&](char* out, size_t capacity) {
     const size_t got = ReaderPool::Loan(readers).read(out, capacity);
-    read_bytes += got;
     options_.progress(got);
     planners_sample.draw_from({out, got});
     return got;
@@ -92,26 +109,17 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
   packs_spills_ = bytes > options_.cheap_bytes;
   spill_codec_ = is_cdx_line(first_lines) ? Codec::kFields : Codec::kLight;
   share_memory(bytes);
-  const bool is_ordered = are_in_order(first_lines);
-  Bucket start = is_ordered ? read_start(read, bytes) : Bucket();
+  Bucket start = are_in_order(first_lines) ? read_start(read, bytes) : Bucket();
   StoredLineReader start_reader(std::move(start.lines), &pool_);
-  const uint64_t goal_bytes = options_.halfway && !is_ordered ? 1 + (bytes / 2) : UINT64_MAX;
-  const ReadLines read_to_goal = [&](char* out, size_t capacity) {
+  const ReadLines read_all = [&](char* out, size_t capacity) {
     const size_t got = start_reader.read(out, capacity);
-    return got > 0 || read_bytes >= goal_bytes ? got : read(out, capacity);
+    return got > 0 ? got : read(out, capacity);
   };
   auto first = std::make_unique<Chunk>(Chunk::kMinBytes, true);
-  first->fill(read_to_goal, SIZE_MAX);
+  first->fill(read_all, SIZE_MAX);
   sample_ = sample_for(bytes);
-  Dealing dealing = dealing_for(bytes);
-  buckets_ = cut_into_buckets(start, *first, dealing);
-  deal(std::move(first), read_to_goal, buckets_, dealing, sample_, &totals_);
-  if (read_bytes >= goal_bytes) {
-    options_.halfway(*this);
-    make_room(dealing, bytes / 2);
-    deal(nullptr, read, buckets_, dealing, sample_, &totals_);
-  }
-  std::erase_if(buckets_, is_empty);
+  std::ranges::move(deal(std::move(first), read_all, start, dealing_for(bytes), sample_, &totals_),
+                    std::back_inserter(buckets_));
   siblings.clear();
   share_out(sample_, 0, buckets_.size());
   // The bounds of so wide a bucket prove no prefixes.
@@ -135,8 +143,9 @@ Bucket SampleSorter::read_start(const ReadLines& read, uint64_t bytes) {
     return got;
   };
   LineSample sample = sample_for(std::min(bytes, most_bytes));
-  Bucket start;
-  deal(nullptr, read_some, {&start, 1}, dealing_for(0), sample);
+  Bucket all;
+  Bucket start = std::move(
+      deal(std::make_unique<Chunk>(Chunk::kMinBytes), read_some, all, dealing_for(0), sample).at(0));
   start.sample = std::move(sample);
   return start;
 }
@@ -196,16 +205,6 @@ void SampleSorter::spill_until(const std::function<bool()>& has_room) {
   file->finish();
 }
 
-// For dealing so many more bytes, which will free `own_bytes` of pages.
-void SampleSorter::make_room(Dealing& dealing, uint64_t bytes, uint64_t own_bytes) {
-  const auto free_bytes = [&] {
-    return pages_bytes_ - std::min(pages_bytes_, pool_.used_bytes() - own_bytes);
-  };
-  const uint64_t slack_bytes = threads_ * ((dealing.buckets * PagePool::kPageBytes) + Chunk::kMinBytes);
-  spill_until([&] { return free_bytes() >= bytes + slack_bytes; });
-  dealing.pages_bytes = free_bytes();
-}
-
 // Gives those of the buckets that will be dealt again their keys of the sample.
 void SampleSorter::share_out(LineSample& sample, size_t begin, size_t end) {
   for (SortedKeyCursor keys = sample.sorted(); keys.next();) {
@@ -223,15 +222,19 @@ void SampleSorter::deal_again(size_t index) {
   // Its own pages are free as soon as they are read.
   uint64_t own_bytes = 0;
   for (const HeldLines& held : parent.lines.held) own_bytes += held.pages.size() * PagePool::kPageBytes;
-  make_room(dealing, parent.bytes * 5 / 4, own_bytes);
+  const auto free_bytes = [&] {
+    return pages_bytes_ - std::min(pages_bytes_, pool_.used_bytes() - own_bytes);
+  };
+  const uint64_t wanted_bytes =
+      (parent.bytes * 5 / 4) + (threads_ * ((dealing.buckets * PagePool::kPageBytes) + Chunk::kMinBytes));
+  spill_until([&] { return free_bytes() >= wanted_bytes; });
+  dealing.pages_bytes = free_bytes();
 
   StoredLineReader reader(std::move(parent.lines), &pool_);
   auto first = std::make_unique<Chunk>(Chunk::kMinBytes);
   first->fill(lines_of(reader), std::max<uint64_t>(dealing.buckets << 12, 3 * parent.bytes / parent.keys));
   LineSample sample(1 + (parent.bytes / (8 * dealing.buckets)), dealing.splitters_bytes);
-  std::vector<Bucket> children = cut_into_buckets(parent, *first, dealing);
-  deal(std::move(first), lines_of(reader), children, dealing, sample);
-  std::erase_if(children, is_empty);
+  std::vector<Bucket> children = deal(std::move(first), lines_of(reader), parent, dealing, sample);
   buckets_.insert(buckets_.begin() + static_cast<ptrdiff_t>(index), std::move_iterator(children.begin()),
                   std::move_iterator(children.end()));
   share_out(sample, index, index + children.size());
@@ -282,7 +285,6 @@ void SampleSorter::preview(uint64_t bytes, const std::function<void(const Entry&
   std::string last_key;
   for (size_t place = 0; place < places; ++place) {
     const Bucket& bucket = buckets_[((2 * place) + 1) * buckets_.size() / (2 * places)];
-    if (is_empty(bucket)) continue;
     load(chunk, bucket, bucket.lines, nullptr);
     SortedKeyCursor keys = chunk.sort();
     for (uint64_t taken_bytes = 0; taken_bytes <= bytes / places && keys.next();) {
@@ -303,8 +305,8 @@ void SampleSorter::sort(const std::function<void(SortedBucket&)>& take,
   size_t number = 0;
   uint64_t ordinal = 0;
   std::string last_bound;
-  while (number < buckets_.size()) {
-    while (!fits_chunk(buckets_[number])) deal_again(number);
+  while (!buckets_.empty()) {
+    while (!fits_chunk(buckets_.front())) deal_again(0);
     if (spills_all_) {
       spill_until([] { return false; });
       pool_.release();
@@ -313,8 +315,9 @@ void SampleSorter::sort(const std::function<void(SortedBucket&)>& take,
     crew.run(threads_, [&] {
       Chunk chunk(chunk_bytes_);
       std::unique_lock lock(mutex);
-      for (; !crew.has_failed() && number < buckets_.size() && fits_chunk(buckets_[number]); lock.lock()) {
-        Bucket bucket = std::exchange(buckets_[number], Bucket());
+      for (; !crew.has_failed() && !buckets_.empty() && fits_chunk(buckets_.front()); lock.lock()) {
+        Bucket bucket = std::move(buckets_.front());
+        buckets_.pop_front();
         SortedBucket sorted{number++,
                             std::exchange(ordinal, ordinal + bucket.keys),
                             bucket.lower_bound,

@@ -4,6 +4,8 @@
 
 #pragma once
 
+#include <deque>
+
 #include "sorter/dealer.h"
 #include "sorter/sample_spacer.h"
 #include "sorter/sorted_bucket.h"
@@ -25,9 +27,6 @@ class SampleSorter {
     TakeSampleKey sample = [](std::string_view, uint64_t) {};  // gets keys in the order of the input
     // Called often, on any thread, with the bytes of input just read. It may throw to stop.
     std::function<void(uint64_t)> progress = [](uint64_t) {};
-    // If set, it is called when half of the input is dealt, unless that seems to be in order. It may ask what
-    // is known so far. From then on, `progress` may ask for a preview too.
-    std::function<void(SampleSorter&)> halfway;
   };
 
   // Reads and deals all input.
@@ -54,7 +53,6 @@ class SampleSorter {
   SpillFile::Options spilling() const;
   Dealing dealing_for(uint64_t bytes);
   void spill_until(const std::function<bool()>& has_room);
-  void make_room(Dealing& dealing, uint64_t bytes, uint64_t own_bytes = 0);
   void share_out(LineSample& sample, size_t begin, size_t end);
   void deal_again(size_t index);
 
@@ -70,7 +68,7 @@ class SampleSorter {
   Codec spill_codec_ = Codec::kNone;
   Totals totals_;
   LineSample sample_;
-  std::vector<Bucket> buckets_;  // in key order; none is empty once all is read
+  std::deque<Bucket> buckets_;  // that are not empty, in key order
 };
 
 }  // namespace prefixsort

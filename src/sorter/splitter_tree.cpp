@@ -7,7 +7,7 @@
 
 namespace prefixsort {
 
-SplitterTree::SplitterTree(std::vector<std::string_view> splitters)
+SplitterTree::SplitterTree(std::vector<std::string> splitters)
     : splitters_(std::move(splitters)), tree_(std::bit_ceil(splitters_.size() + 1)) {
   for (Start& start : tree_) start.fill(UINT8_MAX);
   Start last{};

@@ -16,9 +16,11 @@ class SplitterTree {
  public:
   static constexpr size_t kBatchKeys = 32;
 
-  // They must ascend strictly, and outlive the tree.
-  explicit SplitterTree(std::vector<std::string_view> splitters);
+  // They must ascend strictly.
+  explicit SplitterTree(std::vector<std::string> splitters);
 
+  const std::vector<std::string>& splitters() const { return splitters_; }
+  std::vector<std::string> take_splitters() && { return std::move(splitters_); }
   // For a batch of keys of a padded text.
   void classify(const char* text, std::span<const KeyRef> keys, uint32_t* buckets) const;
 
@@ -29,7 +31,7 @@ class SplitterTree {
   static void descend(const SplitterTree& self, const char* text, std::span<const KeyRef> keys,
                       uint32_t* buckets);
 
-  std::vector<std::string_view> splitters_;
+  std::vector<std::string> splitters_;
   std::vector<Start> tree_;            // node 1 is the root, and node i has the children 2i and 2i + 1
   std::vector<uint32_t> first_alike_;  // for each splitter, the first that has the same start
 };

@@ -11,14 +11,13 @@ from .faults import Fault, cut_off, fill_disk, kill_node, pause_node, power_loss
 from .inputs import Recipe, make_keys
 from .nemesis import caught_at
 from .record import PROGRESS_LIMIT_S, await_true
-from .scenarios import Scenario, await_phase, expect, expect_table, follower, held
+from .scenarios import Scenario, expect, expect_table, follower, held
 from .seeded import lose_power_and_machine
 from .testbed import Node, Testbed
 
 # A node sorts less than this in one pass.
 NODE_BYTES = 20 << 20
-# Half of this proves enough of D for a plan.
-PROVEN_NODE_BYTES = 48 << 20
+HALF_READ_NODE_BYTES = 48 << 20
 # It is in every key file's footer, so a node that cannot write it keeps its source open.
 MAGIC = "PSKF"
 
@@ -66,13 +65,12 @@ def lost_while_reading(bed: Testbed, client: Client) -> None:
 
 @contextlib.contextmanager
 def half_read(bed: Testbed, client: Client, origin: Node, kind: str) -> Iterator[str]:
-    """Gives a job whose ranges are under way, while the origin is held in the last file."""
-    make_keys(recipe := ("page", 1, PROVEN_NODE_BYTES * (1 if kind == "local" else len(bed.nodes))))
+    """Gives a job whose origin is held in the last file."""
+    make_keys(recipe := ("page", 1, HALF_READ_NODE_BYTES * (1 if kind == "local" else len(bed.nodes))))
     with held([origin], f"read {client.folder_of(recipe)}/{origin.name}.1"):
         options = ("--detach", "--nodes", origin.name) if kind == "local" else ("--detach",)
         job = client.submit("t", recipe, kind, *options, holders=[origin], changes=("appended",))["job"]
         await_true(origin.disk.sprung, "the last file to be read")
-        await_phase(client, job, "exchanging")
         yield job
 
 

@@ -70,9 +70,6 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   Tally result;
   pb::Report& report = result.report;
   *report.mutable_input() = files.attempts.at(std::ranges::max(winners)).metadata.input();
-  // An attempt that began while input was being read does not know it. That is never the last range's.
-  if (!report.input().has_totals())
-    *report.mutable_input() = files.attempts.at(winners.back()).metadata.input();
   pb::SegmentMetadata staying;
   *staying.mutable_input() = report.input();
   staying.mutable_parent();
@@ -89,7 +86,7 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
     const pb::SegmentMetadata& metadata =
         stays ? read_line(base.manifest->ranges(range), staying) : files.attempts.at(winners[range]).metadata;
     invariant(base.manifest != nullptr || metadata.range() == range, "each range has its own attempt");
-    if (metadata.input().has_totals() && to_totals(metadata.input().totals()) != input) {
+    if (to_totals(metadata.input().totals()) != input) {
       fail(Fault::kBadInput, "the input changed between two readings of it; submit again once it is still");
     }
     read += to_totals(metadata.read());

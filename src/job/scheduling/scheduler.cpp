@@ -283,8 +283,6 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
 }
 
 bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set) {
-  // The sources may be gone by the commit, so at least the last segment must have the input's totals.
-  if (source_set.is_reading && number + 1 == ranges_.size()) return false;
   const bool race = !ranges_[number].work.empty();
   const std::optional<Base::Overlap>& base = ranges_[number].base;
   const bool update = ranges_[number].updates;
@@ -326,7 +324,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   run.set_range(number);
   run.set_plan_epoch(job_.plan_epoch);
   *run.mutable_source_set() = coverage_.sources_to_ask(number);
-  if (!source_set.is_reading) *run.mutable_input() = source_set.input;
+  *run.mutable_input() = source_set.input;
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_recovery_target(command.target);
   *run.mutable_funds() = *funds;

@@ -24,7 +24,6 @@ struct SourceSet {
   uint64_t split_list_bytes = 0;  // in the sources' metadata
   uint64_t base_keys = 0;         // that take part as one more source, if the plan joins the base's ranges
   bool is_open = false;           // some are, so the credit will grow
-  bool is_reading = false;        // some are, so `input` is a guess
   // See sifting.h.
   bool is_sifted() const { return !sieve_secret.empty(); }
   std::string sieve_secret;

@@ -76,7 +76,6 @@ SourceSet Sourcing::line_up(Ids sources) const {
     source_set.front_coded_bytes += metadata.front_coded_bytes();
     source_set.prefix_credit += metadata.prefix_credit();
     source_set.is_open |= metadata.open();
-    source_set.is_reading |= metadata.reading();
     source_set.split_list_bytes += metadata.splits().ByteSizeLong();
     if (metadata.input().totals().keys() == 0) continue;
     source_set.sources.push_back(source);
@@ -266,21 +265,15 @@ void Sourcing::send_sequels() {
   }
 }
 
-// Shared files may be unreadable on only one machine.
-bool Sourcing::excuses_reader(uint64_t source, const Ids& splits, const Outcome& outcome) {
-  if (!splits_.shared() || !outcome.error || outcome.error->fault() != Fault::kBadInput ||
-      job_.failed_readers.note_sort(origin_of(source), splits))
-    return false;
-  job_.disturbed = true;
-  look_again();
-  return true;
-}
-
 void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
   const auto entry = sorts_.extract(source);
   if (!entry) return;  // it was called off
   const Sort& sort = entry.mapped();
-  if (excuses_reader(source, sort.splits, outcome)) return;
+  if (splits_.shared() && outcome.error && outcome.error->fault() == Fault::kBadInput &&
+      !job_.failed_readers.note_sort(origin_of(source), sort.splits)) {
+    job_.disturbed = true;
+    return look_again();
+  }
   job_.note_failure(outcome, origin_of(source), failures_[sort.splits.front()]);
   if (outcome.error || add_sequel(source, sort)) return;
   job_.sort_ms.try_emplace(origin_of(source), job_.now_ms() - sort.started_ms);
@@ -315,12 +308,6 @@ void Sourcing::mark_overdue() {
   }
 }
 
-int64_t Sourcing::usual_sort_ms() const {
-  int64_t all_ms = 0;
-  for (const int64_t ms : job_.sort_ms | std::views::values) all_ms += ms;
-  return all_ms / std::max<int64_t>(1, std::ssize(job_.sort_ms));
-}
-
 std::set<NodeId> Sourcing::sorters(bool late) const {
   std::set<NodeId> nodes;
   for (const uint64_t source : late_sorts()) nodes.insert(origin_of(source));
@@ -337,12 +324,8 @@ void Sourcing::sync_sources() {
     if (metadata.durable() || !job_.world.up(origin) || !syncing_.insert(source).second) continue;
     NodeCommand& command = job_.commands.emplace_back(origin);
     *command.request.mutable_sync_source() = file_name(job_.record.id(), pb::KIND_SOURCE, source);
-    // A source that is reading answers as soon as it has read all, and is then asked again.
-    const Ids unread = metadata.reading() ? to_ids(metadata.splits()) : Ids();
-    if (metadata.reading()) job_.budget.charge((3 * PlanBudget::kTaskBytes) + metadata.ByteSizeLong());
     command.settled = [=, this](const Outcome& outcome) {
       syncing_.erase(source);
-      if (!unread.empty() && excuses_reader(source, unread, outcome)) return;
       job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
       if (outcome.error)
         job_.budget.charge(PlanBudget::kTaskBytes);  // the failures are few before the job fails
@@ -374,11 +357,8 @@ void Sourcing::look(bool wanted) {
       adopt(std::move(first.sources));
   }
   if (source_set_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) {
-    const bool was_reading = source_set_->is_reading;
     if (source_set_->is_open) source_set_ = line_up(members_);
-    if (!was_reading || source_set_->is_reading) return;
-    source_set_.reset();
-    return adopt(members_);
+    return;
   }
   job_.disturbed |= source_set_.has_value();
   source_set_.reset();

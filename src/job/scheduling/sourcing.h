@@ -29,7 +29,6 @@ class Sourcing {
   bool can_replace() const { return can_replace_; }
   // The nodes that are sorting, or only those that are taking far longer than others did.
   std::set<NodeId> sorters(bool late = false) const;
-  int64_t usual_sort_ms() const;  // until a source is listed
   size_t splits() const { return splits_.count(); }
   size_t splits_sorted() const { return splits_sorted_; }
 
@@ -61,7 +60,6 @@ class Sourcing {
   bool add_sequel(uint64_t source, Sort sort);
   void send_sequels();
   Ids late_sorts() const;
-  bool excuses_reader(uint64_t source, const Ids& splits, const Outcome& outcome);
   void settle_sort(uint64_t source, const Outcome& outcome);
   void mark_overdue();
   void sync_sources();

@@ -52,11 +52,6 @@ void JobRun::go_on() {
     note_inputs();
     planner_.begin(*source_set);
   }
-  // The plan may have been made while the input was being read.
-  if (const auto& read = machine_.source_set(); read && !read->is_reading && !report_.has_input()) {
-    *report_.mutable_input() = read->input;
-    note_inputs();
-  }
   if (job_.failure.empty() && planner_.advance()) machine_.advance();
   record_crashes();
   diary_.look();
@@ -220,7 +215,7 @@ void JobRun::commit(const auto& scheduler) {
     if (record_.base_job() == 0) report_.set_base_unused(why_no_base());
     record_.clear_base_job();
   }
-  if (auto files = file_list_.finish(job_.files.attempts.at(winners.back()).metadata.input())) {
+  if (auto files = file_list_.finish(job_.files.attempts.at(winners.front()).metadata.input())) {
     if (!files->removals_digest().empty()) *files->mutable_matches() = matches.sum();
     change.put("files", record_.id(), *files);
   }

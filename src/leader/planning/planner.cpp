@@ -87,7 +87,7 @@ void Planner::begin(const SourceSet& source_set) {
   if (draft_) return;
   Draft& draft = draft_.emplace(source_set, job_.may_use_base());
   job_.report.set_sorted_ms(job_.age_ms());
-  if (!source_set.is_reading) *job_.report.mutable_input() = source_set.input;
+  *job_.report.mutable_input() = source_set.input;
   if (job_.base && job_.extends_base() && !job_.removes_from_base())
     draft.source_set.prefix_credit += job_.base->prefix_sum;
   draft.source_set.prefix_credit += job_.record.base_credit();

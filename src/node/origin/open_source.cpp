@@ -14,14 +14,12 @@ void OpenSources::close(const pb::FileName& source, const std::optional<Error>& 
   changed_.notify_all();
   lock.unlock();
   if (!closed) return;
-  closed.mapped().slices->close();
   for (const Follower& follower : closed.mapped().followers) follower(failure);
 }
 
 void OpenSources::when_closed(const pb::FileName& source, Follower then) {
   std::unique_lock lock(mutex_);
-  const auto found = open_.find(to_key(source));
-  if (found != open_.end() && !std::exchange(found->second.has_news, false))
+  if (const auto found = open_.find(to_key(source)); found != open_.end())
     return found->second.followers.push_back(std::move(then));
   lock.unlock();
   then(std::nullopt);
@@ -51,45 +49,18 @@ OpenSource::OpenSource(NodeContext& node, pb::FileName name, const Task& task, p
       preview_(std::move(preview)),
       silence_ms_(silence_limit_ms(node.cluster.get()->nodes.size())) {
   metadata.set_open(true);
-  {
-    const auto tables = node.slice_tables.of(name_.job());
-    const std::scoped_lock lock(tables->mutex);
-    tables->value[name_.id()] = slices_;
-  }
   // An inventory may show the source to the leader as soon as it is listed.
   std::unique_lock lock(all_.mutex_);
-  all_.open_[to_key(name_)].slices = slices_;
+  all_.open_[to_key(name_)];
   lock.unlock();
   all_.store_.add_source(name_, metadata, {}, {}, sample);
   task.answer_early();
 }
 
-void OpenSource::attend() {
-  std::unique_lock lock(all_.mutex_);
-  OpenSources::State& state = all_.open_.at(to_key(name_));
-  if (!state.wants_preview || std::exchange(has_previewed_, true)) return;
-  lock.unlock();
-  auto preview = std::make_shared<const SourceRuns>(preview_());
-  lock.lock();
-  state.preview = std::move(preview);
-  all_.changed_.notify_all();
-}
-
-void OpenSource::finish_reading(pb::SourceMetadata metadata, const KeyList& sample) {
-  metadata.set_open(true);
-  all_.store_.add_source(name_, metadata, {}, {}, sample);
-  std::unique_lock lock(all_.mutex_);
-  OpenSources::State& state = all_.open_.at(to_key(name_));
-  const auto followers = std::exchange(state.followers, {});
-  state.has_news = followers.empty();
-  lock.unlock();
-  for (const OpenSources::Follower& follower : followers) follower(std::nullopt);
-}
-
 std::shared_ptr<const Plans::Loaded> OpenSource::plan() {
   const int64_t began_ms = steady_ms();
   std::unique_lock lock(all_.mutex_);
-  for (const OpenSources::State& state = all_.open_.at(to_key(name_));;) {
+  for (OpenSources::State& state = all_.open_.at(to_key(name_));;) {
     task_.check();
     const auto [epoch, plan] = all_.plans_.latest(name_.job());
     // The wait must end: the plan may need a sort that is queued behind another job's. A run
@@ -106,8 +77,10 @@ std::shared_ptr<const Plans::Loaded> OpenSource::plan() {
     }
     if (state.wants_preview && !state.preview) {
       lock.unlock();
-      attend();
+      auto preview = std::make_shared<const SourceRuns>(preview_());
       lock.lock();
+      state.preview = std::move(preview);
+      all_.changed_.notify_all();
     } else {
       all_.changed_.wait_for(lock, kTaskCheckPeriod);
     }

@@ -2,14 +2,12 @@
 
 #include <condition_variable>
 
-#include "exchange/origin/packed_run.h"
 #include "node/plans.h"
 #include "node/store/store.h"
 #include "node/tasks.h"
 
-// A source is *open* from when it can be planned for until its run is written. It may still be *reading* its
-// input. The leader sees it as any other source that is not durable, so the job is planned, and its first
-// ranges are asked for, meanwhile.
+// A source is *open* from when its input has been read until its run is written. The leader sees it as any
+// other source that is not durable, so the job is planned, and its first ranges are pulled, during the sort.
 namespace prefixsort {
 
 struct NodeContext;
@@ -21,8 +19,7 @@ class OpenSources {
 
   // For when a sort has ended. A source that has not got its runs is withdrawn.
   void close(const pb::FileName& source, const std::optional<Error>& failure);
-  // Calls `then` once the source is not open, which may be at once. If it was listed as reading,
-  // the first calls come as soon as it has read all.
+  // Calls `then` once the source is not open, which may be at once.
   using Follower = std::function<void(const std::optional<Error>& failure)>;
   void when_closed(const pb::FileName& source, Follower then);
   // Keys to train a model on: a preview while the sort waits for its plan, and otherwise the finished runs.
@@ -32,8 +29,6 @@ class OpenSources {
  private:
   friend class OpenSource;
   struct State {
-    std::shared_ptr<SliceTable> slices;
-    bool has_news = false;  // that it has read all
     bool wants_preview = false;
     std::shared_ptr<const SourceRuns> preview;
     std::vector<Follower> followers;
@@ -46,19 +41,14 @@ class OpenSources {
   std::map<FileKey, State> open_;
 };
 
-// The sort's side. `Store::add_source` must follow.
+// The sort's side. It lists the source and answers the leader. `Store::add_source` must follow.
 class OpenSource {
  public:
-  // Gives stretches of neighbouring keys from all over the input.
+  // Gives stretches of neighbouring keys from all over the input. It is called only within `plan`.
   using Preview = std::function<SourceRuns()>;
-  // Lists the source, and answers the leader.
   OpenSource(NodeContext& node, pb::FileName name, const Task& task, pb::SourceMetadata metadata,
              const KeyList& sample, Preview preview);
 
-  SliceTable& slices() const { return *slices_; }
-  // Makes the preview if it has been asked for. Thread-safe.
-  void attend();
-  void finish_reading(pb::SourceMetadata metadata, const KeyList& sample);
   // Waits for the job's plan. In a stage before the last, or if other nodes are far behind, it returns one
   // without splitters, or null.
   std::shared_ptr<const Plans::Loaded> plan();
@@ -68,9 +58,7 @@ class OpenSource {
   const pb::FileName name_;
   const Task& task_;
   const Preview preview_;
-  const std::shared_ptr<SliceTable> slices_ = std::make_shared<SliceTable>();
   const int64_t silence_ms_;  // which a lost node or leader may cost the plan
-  bool has_previewed_ = false;
 };
 
 }  // namespace prefixsort

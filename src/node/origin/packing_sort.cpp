@@ -2,17 +2,16 @@
 
 #include "exchange/planning/sampling.h"
 #include "format/cdx_fold.h"
-#include "input/probes.h"
 #include "job/planning/sizing.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
 #include "sorter/sample_sorter.h"
-#include "sorter/weighed_sample.h"
 
 namespace prefixsort {
 namespace {
 
-SampleSorter::Options sorter_options(const NodeContext& node, uint64_t expected_bytes, double expansion) {
+SampleSorter::Options sorter_options(NodeContext& node, const Task& task, uint64_t expected_bytes,
+                                     double expansion) {
   const auto text_bytes = static_cast<uint64_t>(static_cast<double>(expected_bytes) * expansion);
   const uint64_t free_bytes = usable_memory_bytes();
   const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(text_bytes, free_bytes);
@@ -32,7 +31,11 @@ SampleSorter::Options sorter_options(const NodeContext& node, uint64_t expected_
           .expected_bytes = expected_bytes,
           .scratch = node.store.scratch(),
           .bypass_cache = bypass_cache,
-          .cheap_bytes = cheap_bytes};
+          .cheap_bytes = cheap_bytes,
+          .progress = [&](uint64_t bytes) {
+            node.input_bytes += bytes;
+            task.check();
+          }};
 }
 
 SourceRuns preview_of(const SampleSorter& sorter, const NodeContext& node) {
@@ -85,38 +88,19 @@ void yield_to_merges(NodeContext& node, const SliceTable& slices, size_t ranges)
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
-ClusterShape shape_of(const NodeContext& node) {
-  const auto cluster = node.cluster.get();
-  return {.nodes = cluster->nodes.size(), .memory_bytes = cluster->memory_bytes};
-}
+// However the sort ends, the calls that wait for it must go on.
+class ListedTable {
+ public:
+  ListedTable(NodeContext& node, const pb::FileName& source) {
+    const auto tables = node.slice_tables.of(source.job());
+    const std::scoped_lock lock(tables->mutex);
+    tables->value[source.id()] = table;
+  }
+  ListedTable(ListedTable&&) = delete;
+  ~ListedTable() { table->close(); }
 
-// For a sort that has read half. That half proves the credit, but may be unlike the other, so the sample is
-// of probes all through the input. Nothing if either fails. See journal/planning-while-reading.md.
-std::optional<pb::SourceMetadata> foresee(const NodeContext& node, const PackingInput& input,
-                                          SampleSorter& sorter, int64_t read_ms, KeySampler& sampler) {
-  constexpr uint64_t kLeastProbes = 512;
-  constexpr uint64_t kProbesPerRange = 12;
-  constexpr uint64_t kKeysPerProbe = 16;
-  const ClusterShape shape = shape_of(node);
-  const uint64_t bytes = 2 * sorter.estimate_front_coded_bytes();
-  const uint64_t ranges = wanted_ranges(bytes * shape.nodes, shape.nodes, shape) / shape.nodes;
-  const uint64_t step_bytes = 1 + (input.expected_bytes / std::max(kLeastProbes, kProbesPerRange * ranges));
-  WeighedSample sample(kProbeBytes / kKeysPerProbe, sampler.taker(),
-                       static_cast<double>(step_bytes) / kProbeBytes);
-  // Where seeks are slow, probes would cost more than they gain.
-  const int64_t deadline_ms = steady_ms() + 100 + (read_ms / 4);
-  auto metadata = input.probe(step_bytes, [&](std::string_view lines) {
-    sample.draw_from(lines);
-    return steady_ms() < deadline_ms;
-  });
-  if (!metadata) return std::nullopt;
-  metadata->set_reading(true);
-  *metadata->mutable_input()->mutable_totals() =
-      to_message(Totals{.keys = 2 * sorter.totals().keys, .bytes = input.expected_bytes});
-  metadata->set_front_coded_bytes(bytes);
-  metadata->set_prefix_credit(sorter.prefix_credit(wanted_credit(bytes, shape)));
-  return metadata->prefix_credit() >= wanted_credit(bytes, shape) ? metadata : std::nullopt;
-}
+  const std::shared_ptr<SliceTable> table = std::make_shared<SliceTable>();
+};
 
 }  // namespace
 
@@ -137,43 +121,29 @@ bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineRea
   return bytes >= kLeastBytes && suits_packing(first_lines);
 }
 
-Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task,
-                     const PackingInput& input) {
+Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
+                     uint64_t expected_bytes,
+                     const std::function<pb::SourceMetadata(const Totals&)>& describe) {
   KeySampler sampler(node.limits.sample_bytes);
-  std::optional<OpenSource> open;
-  const auto list = [&](const SampleSorter& sorter, const pb::SourceMetadata& metadata, KeySampler& keys) {
-    open.emplace(node, source, task, metadata, keys.finish(), [&] { return preview_of(sorter, node); });
-  };
-  SampleSorter::Options options = sorter_options(node, input.expected_bytes, input.lines.expansion());
-  options.progress = [&](uint64_t bytes) {
-    node.input_bytes += bytes;
-    task.check();
-    if (open) open->attend();
-  };
-  if (input.probe && input.lines.expansion() == 1) {
-    options.halfway = [&, began_ms = steady_ms()](SampleSorter& sorter) {
-      KeySampler probed(node.limits.sample_bytes);
-      if (const auto metadata = foresee(node, input, sorter, steady_ms() - began_ms, probed))
-        list(sorter, *metadata, probed);
-    };
-  }
+  SampleSorter::Options options = sorter_options(node, task, expected_bytes, input.expansion());
   // The sample's steps are so short that it has nearly every long key.
   options.sample = [&, long_bytes = uint64_t{0}](std::string_view key, uint64_t weight_bytes) mutable {
     if (key.size() > options.memory_bytes / 512) long_bytes += key.size();
     if (long_bytes > options.memory_bytes / 32) throw TooManyLongKeys();
     sampler.add(key, weight_bytes);
   };
-  SampleSorter sorter(input.lines, options);
-  pb::SourceMetadata metadata = input.describe(sorter.totals());
+  SampleSorter sorter(input, options);
+  pb::SourceMetadata metadata = describe(sorter.totals());
   metadata.set_front_coded_bytes(sorter.estimate_front_coded_bytes());
-  metadata.set_prefix_credit(
-      open ? std::max(node.store.info(source).source().prefix_credit(), sorter.prefix_credit())
-           : sorter.prefix_credit(wanted_credit(metadata.front_coded_bytes(), shape_of(node))));
+  const auto cluster = node.cluster.get();
+  const ClusterShape shape{.nodes = cluster->nodes.size(), .memory_bytes = cluster->memory_bytes};
+  metadata.set_prefix_credit(sorter.prefix_credit(wanted_credit(metadata.front_coded_bytes(), shape)));
   std::tie(*metadata.mutable_first_key(), *metadata.mutable_last_key()) =
       sorter.first_and_last_key(kNotedKeyBytes);
 
-  open ? open->finish_reading(metadata, sampler.finish()) : list(sorter, metadata, sampler);
-  const std::shared_ptr<const Plans::Loaded> loaded = open->plan();
+  const ListedTable slices(node, source);
+  OpenSource open(node, source, task, metadata, sampler.finish(), [&] { return preview_of(sorter, node); });
+  const std::shared_ptr<const Plans::Loaded> loaded = open.plan();
 
   const Draft run(node.store.draft_path());
   RunPacker packer(run.path(),
@@ -181,11 +151,11 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
                     .plain_codec = sorter.totals().bytes <= options.cheap_bytes ? Codec::kNone : Codec::kFast,
                     .read_bytes = run_read_bytes(node.buffers),
                     .note_block = sampler.taker()},
-                   open->slices());
+                   *slices.table);
   const size_t ranges = loaded ? loaded->plan.splitters.size() + 1 : 1;
   const auto add = [&](SortedBucket& bucket) {
     packer.add(bucket);
-    yield_to_merges(node, open->slices(), ranges);
+    yield_to_merges(node, *slices.table, ranges);
   };
   sorter.sort(add, [&] { packer.give_up(); });
   packer.finish();

@@ -20,23 +20,11 @@ bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineRea
 // Splitters and samples are copies of keys, so a sort with little memory has no room for many long ones.
 struct TooManyLongKeys : std::exception {};
 
-// As `probe_lines`, for all of a source's input. It gives the source's splits and files, or nothing if those
-// are not yet settled or cannot be probed.
-using Probe = std::function<std::optional<pb::SourceMetadata>(
-    uint64_t step_bytes, const std::function<bool(std::string_view lines)>& take)>;
-
-struct PackingInput {
-  LineReader& lines;
-  uint64_t expected_bytes = 0;
-  // Called once all is read.
-  std::function<pb::SourceMetadata(const Totals&)> describe;
-  Probe probe;
-};
-
 // Reads the input into buckets, lists the source as open, and then writes its one packed run by the job's
-// plan, while owners pull from it. The caller holds the sort's memory. It may throw TooManyLongKeys, but only
-// before `describe`.
-Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task,
-                     const PackingInput& input);
+// plan, while owners pull from it. `describe` is called once all input is read, and gives the source's
+// metadata. The caller holds the sort's memory. It may throw TooManyLongKeys, but only before `describe`.
+Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
+                     uint64_t expected_bytes,
+                     const std::function<pb::SourceMetadata(const Totals&)>& describe);
 
 }  // namespace prefixsort

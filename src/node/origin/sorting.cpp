@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "delta/sieve.h"
 #include "exchange/planning/sampling.h"
-#include "input/probes.h"
 #include "input/read_ahead.h"
 #include "job/planning/listed_keys.h"
 #include "job/planning/splits.h"
@@ -176,7 +175,7 @@ void add_earlier_stages(NodeContext& node, uint64_t job, const pb::SortSplits& c
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, const Vouch& vouch,
                  const Listing* files = nullptr, const KeptHashes* kept = nullptr,
-                 const std::function<InputPieces()>& read_again = {}, const Probe& probe = {}) {
+                 const std::function<InputPieces()>& read_again = {}) {
   pb::SourceMetadata metadata;
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading = reading_for_sort(node.limits, command, summary);
@@ -221,12 +220,11 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
       files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : expected_bytes;
   if (!sieve && !is_small && !task.has_long_keys &&
       should_pack(command, {expected_bytes, file_bytes, terms.memory_bytes}, input)) {
-    const auto finish = [&](const Totals& totals) {
+    return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
       vouch(totals, metadata);
       describe(totals);
       return metadata;
-    };
-    return keep_hashes(sort_and_pack(node, name, task, {input, expected_bytes, finish, probe}));
+    }));
   }
   Store::WriteBacks write_backs;
   terms.bypass_cache = node.limits.may_bypass_cache && crowds_cache(terms.expected_bytes, free_bytes);
@@ -266,12 +264,6 @@ InputPieces stoppable(InputPieces pieces, const Task& task) {
   };
 }
 
-uint64_t count_starts(const ListedPieces& pieces) {
-  uint64_t files = 0;
-  while (const std::optional<ListedPiece> piece = pieces()) files += piece->begin == 0 ? 1 : 0;
-  return files;
-}
-
 void sort_files(NodeContext& node, uint64_t job, pb::SortSplits command, const Task& task) {
   const Listing files = list_new_files(node, job, command);
   const Shares given(command);
@@ -283,20 +275,14 @@ void sort_files(NodeContext& node, uint64_t job, pb::SortSplits command, const T
     const auto vouch = [&](const Totals&, pb::SourceMetadata& metadata) {
       *metadata.mutable_splits() = *command.mutable_splits() = stage.splits();
       const Shares read(command);
-      metadata.set_files(count_starts(files.pieces(read.numbers, read.count)));
+      const ListedPieces pieces = files.pieces(read.numbers, read.count);
+      while (const std::optional<ListedPiece> piece = pieces())
+        metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
       files.check_unchanged(read.numbers, read.count);
       check_tmpfs_contents(node, job, command, task);
     };
     const auto read = [&] { return stoppable(stage.pieces(files, given.numbers, given.count), task); };
-    const Probe probe = [&](uint64_t step_bytes, const auto& take) -> std::optional<pb::SourceMetadata> {
-      const auto pieces = [&] { return files.pieces(given.numbers, given.count); };
-      if (!stage.take_all() || !probe_lines(files, pieces(), step_bytes, take)) return std::nullopt;
-      pb::SourceMetadata metadata;
-      *metadata.mutable_splits() = command.splits();
-      metadata.set_files(count_starts(pieces()));
-      return metadata;
-    };
-    sort_pieces(node, job, command, task, read(), stage.expected_bytes(), vouch, &files, kept, read, probe);
+    sort_pieces(node, job, command, task, read(), stage.expected_bytes(), vouch, &files, kept, read);
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
     const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
@@ -377,9 +363,7 @@ void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     log("sort_begun_again", "the input has too many long keys for buckets");
     task.has_long_keys = true;
     task.has_sequel = false;
-    pb::SortSplits again = command;
-    if (task.is_answered()) again.clear_stage_splits();  // the source is listed with all of them
-    sort_splits(node, job, again, task);
+    sort_splits(node, job, command, task);
   }
 }
 

@@ -16,7 +16,7 @@ size_t Stage::affordable_count() const {
   constexpr double kSortMsPerByte = 3e-6;
   const double split_ms = 1e-3 + read_ms_per_split_ + (kSortMsPerByte * split_bytes_ / threads_);
   const auto count = static_cast<size_t>(kStageMs / split_ms);
-  return takes_all_ || count >= splits_.size() ? splits_.size() : std::max(count_, count / step_ * step_);
+  return count >= splits_.size() ? splits_.size() : std::max(count_, count / step_ * step_);
 }
 
 void Stage::note_pace() {
@@ -38,8 +38,6 @@ bool Stage::has_split(size_t index) {
   note_pace();
   return index < count_ || take_step();
 }
-
-bool Stage::take_all() { return takes_all_ = !task_.has_sequel && affordable_count() == splits_.size(); }
 
 pb::IdSet Stage::splits() const {
   return to_id_set(Ids(splits_.begin(), splits_.begin() + static_cast<ptrdiff_t>(count_)));

@@ -14,8 +14,6 @@ class Stage {
 
   // For a sort that has read the splits before this one. Whether the stage has it too.
   bool has_split(size_t index);
-  // For a sort that has read about half. If it is likely to get through all of the splits, it now must.
-  bool take_all();
   pb::IdSet splits() const;
   uint64_t expected_bytes() const;
   // Those of the shares that it takes. A file is cut only where the stage ends. They refer to the stage.
@@ -31,7 +29,6 @@ class Stage {
   const size_t step_;
   const double split_bytes_;
   const unsigned threads_;
-  bool takes_all_ = false;
   int64_t began_ms_ = 0;
   double read_ms_per_split_ = 0;
   size_t count_ = std::min(step_, splits_.size());

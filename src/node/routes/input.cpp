@@ -66,9 +66,8 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       context_.open_sources.when_closed(request->sync_source(), [=, this](const std::optional<Error>& error) {
         answer_on(syncing_, call, [=, this] {
           if (error) throw Error(*error);
-          const pb::FileName& source = request->sync_source();
-          if (!context_.store.info(source).source().open()) context_.store.sync_source(source);
-          return context_.receipt(source);
+          context_.store.sync_source(request->sync_source());
+          return context_.receipt(request->sync_source());
         });
       });
       return true;

@@ -1,4 +1,4 @@
-"""A plan that is made at half of the input must suit the other half too."""
+"""A first night must suit input whose end is unlike its start."""
 
 import random
 
