@@ -1,7 +1,7 @@
 #include "base/cached_reads.h"
 #include "format/key_file.h"
 #include "format/key_file_layout.h"
-#include "strings/test_keys.h"
+#include "format/test_models.h"
 
 namespace prefixsort {
 namespace {
@@ -190,6 +190,60 @@ TEST(IndexedFile, NoticesAnyChangedByteAndAnyCut) {
     stored.bytes.resize(at);
     ASSERT_TRUE(is_refused([&] { open(stored).check(); }));
   }
+}
+
+TEST(IndexedFile, NoticesDamageAnywhereIfItHasAModel) {
+  const KeyCounts counts = generated_keys("urls", 100 << 10);
+  const Stored sound = write(counts, {}, train(counts));
+  for (size_t at = 0; at < sound.bytes.size(); at += sound.bytes.size() - at > 600 ? 101 : 1) {
+    Stored stored = sound;
+    stored.bytes[at] ^= 3;
+    EXPECT_TRUE(is_refused([&] { open(stored).check(); })) << at;
+    is_refused([&] { expect_entries(KeyFileCursor(open(stored)), counts); });
+  }
+}
+
+// Expects the keys back, and returns the file's size over that of one with a run's quick blocks.
+double share_with(const std::shared_ptr<const KeyModel>& model, const KeyCounts& counts) {
+  Stored stored = write(counts, {}, model);
+  const KeyFile file = open(stored);
+  file.check();
+  expect_entries(KeyFileCursor(file), counts);
+  return static_cast<double>(stored.bytes.size()) /
+         static_cast<double>(write(counts, {}, nullptr).bytes.size());
+}
+
+TEST(IndexedFile, HoldsWebKeysInFewerBytes) {
+  for (const std::string_view kind : {"urls", "cdx", "captures"}) {
+    const KeyCounts counts = generated_keys(kind, 6 << 20);
+    EXPECT_LT(share_with(model_of(counts, 32 << 10), counts), 0.66) << kind;
+  }
+}
+
+TEST(IndexedFile, HoldsAwkwardKeysAloneAndAsEndsOfCdxLines) {
+  const KeyCounts familiar = generated_keys("captures", 200 << 10);
+  const auto model = model_of(familiar, 32 << 10);
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const KeyCounts endings = count_keys(awkward_keys(seed, 300));
+    share_with(model, endings);
+    KeyCounts counts = familiar;
+    for (auto line = familiar.begin(); const auto& [ending, count] : endings) {
+      counts[line->first.substr(0, (seed * ending.size()) % 300) + ending.substr(0, 5000)] += count;
+      if (++line == familiar.end()) break;
+    }
+    share_with(model, counts);
+  }
+}
+
+TEST(IndexedFile, HugeKeysLeaveTheOthersPacked) {
+  KeyCounts counts = generated_keys("urls", 3 << 20);
+  const auto model = model_of(counts, 32 << 10);
+  counts["https://m" + std::string(kMaxKeyBytes - 9, 'm')] = 1;
+  std::string noise = "https://w";
+  for (std::mt19937_64 random(1); noise.size() < 600'000;) noise += static_cast<char>(11 + (random() % 245));
+  counts[noise] = 1;
+  EXPECT_LT(share_with(model, counts), 0.85);
 }
 
 TEST(IndexedFile, NoticesASoundBlockInTheWrongPlace) {

@@ -34,5 +34,23 @@ TEST(Parcel, GivesTheSameRecoveryFileWithTheOrderFromEitherEnd) {
   }
 }
 
+TEST(Parcel, OneThatLacksKeysIsRefused) {
+  TestExchange exchange({{{"a", 1}, {"c", 1}}, {{"b", 1}}}, 0);
+  const auto pulled = exchange.pull(exchange.source_set);
+  const Path path = exchange.folder.new_path();
+  extract_recovery(*pulled.segment, exchange.source_set, false, File::create(path), [] {});
+  const std::string whole = read_file(path);
+  const size_t block_bytes = size_of_block(whole);
+  const auto unpack = [&](const std::string& parcel) {
+    File::create(path).write_at(0, parcel);
+    rewrite_key_file(*TestExchange::open(path), *pulled.recovery, KeyModel::none(),
+                     medium_of(File::create(exchange.folder.new_path())));
+  };
+  unpack(whole);
+  EXPECT_THROW(unpack(whole.substr(block_bytes)), Error);
+  EXPECT_THROW(unpack(std::string(block_bytes, '\0') + whole.substr(block_bytes)), Error);
+  for (size_t bytes = 0; bytes < whole.size(); ++bytes) EXPECT_THROW(unpack(whole.substr(0, bytes)), Error);
+}
+
 }  // namespace
 }  // namespace prefixsort
