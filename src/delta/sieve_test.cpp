@@ -196,6 +196,28 @@ TEST_F(SieveTest, ASecondReadingThatDiffersGivesTheFirstsKeysOrFails) {
   EXPECT_THROW(night(base), Error);
 }
 
+// Only the new lines are taken from the second reading, so a change to any other must do no harm.
+TEST_F(SieveTest, NoLineThatChangesBetweenTwoReadingsGetsIn) {
+  const KeyCounts base = some_keys(1, 100);
+  const auto kept = keep(base, runs_of({base}), nullptr);
+  KeyCounts with_more = base;
+  with_more.merge(some_keys(2, 10));
+  for (const KeyCounts& first : {base, with_more}) {
+    for (const auto& [key, count] : first) {
+      KeyCounts second = first;
+      second.erase(key);
+      second[key + '\0'] += count;
+      Sieve sieve = joining_sieve(*kept, first);
+      const auto night = [&] { return update(base, finish(sieve, sift(sieve, second)), {}, 100); };
+      if (base.contains(key)) {
+        EXPECT_TRUE(night() == first);
+      } else {
+        EXPECT_THROW(night(), Error);
+      }
+    }
+  }
+}
+
 TEST_F(SieveTest, ItIsNotUsedWhereKeysHaveMoved) {
   const auto numbered = [](size_t first, size_t step) {
     KeyCounts keys;
