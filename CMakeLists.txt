@@ -27,6 +27,8 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers)
+# Finds races and bad uses of memory. It is off because the program is then several times slower. Turn it on
+# after a change to threads or parsers. See journal/building.md.
 set(SANITIZE "" CACHE STRING "A value for -fsanitize; see scripts/sanitize")
 if(SANITIZE)
   add_compile_options(-O1 -fsanitize=${SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)

@@ -13,6 +13,8 @@ from cluster_fixture import wait_until
 from placed_input import random_bytes
 from sorted_keys import as_lines, urls
 
+# A longer run finds rarer races, but holds up the suite. Ask for one after a change to the store or its
+# background work. See journal/stored-copies.md.
 SECONDS = int(os.environ.get("PREFIXSORT_STRESS_SECONDS", "15"))
 
 

@@ -1,7 +1,6 @@
 """`closest`, `limit=-N` and `sort=reverse` seek. They must give what a scan in the table's order does."""
 
 import calendar
-import os
 import random
 import re
 from datetime import datetime, timedelta
@@ -75,7 +74,7 @@ def compare_with_scans(api, table, rng, rounds):
                 assert is_same, f"{query}&{order}"
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("PREFIXSORT_CDX_SEEDS", 2))))
+@pytest.mark.parametrize("seed", range(2))
 def test_through_deltas_removals_and_takedowns(cluster, seed):
     rng = random.Random(seed)
     lines = captures(rng, 40_000)

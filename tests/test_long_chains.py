@@ -1,13 +1,12 @@
 """Hundreds of nights on one table, against a plain multiset, while holders merge and rewrite its files."""
 
-import os
 import random
 
 import pytest
 from placed_input import report_of
 from sorted_keys import as_lines, distinguishing_prefix_sum, job_of, read, submit, urls
 
-NIGHTS = int(os.environ.get("PREFIXSORT_NIGHTS", "100"))
+NIGHTS = 100
 
 
 def choose_change(dice, keys, night):

@@ -9,7 +9,10 @@ namespace prefixsort {
 struct ReadAheadOptions {
   uint64_t distance_bytes = 0;  // the most
   bool drop_behind = false;  // take what has been read out of the page cache, to leave room for other files
-  bool at_once = false;  // otherwise the distance grows only with the time that cores have waited for a disk
+  // Fetches the whole distance from the start. That is for tests, whose files are cached and would never be
+  // fetched. Elsewhere the fresh pages cost more than they gain, until cores have waited for a disk. See
+  // journal/data-path.md.
+  bool at_once = false;
 };
 
 // Gives the same pieces, and brings them into the page cache ahead of their readers. The disk then works

@@ -10,7 +10,8 @@ constexpr int64_t kUptimeMs = 1'000'000;  // of the leader's machine, when the s
 
 using Way = StrainedMachines::Way;
 
-// With PREFIXSORT_TRACE set, the leader's log and calls are printed.
+// With PREFIXSORT_TRACE set, the leader's log and calls are printed. Set it to follow one seed that fails. It
+// is off because all seeds together would bury the result. See journal/real-leader-in-simulation.md.
 bool is_traced() {
   static const bool traced = std::getenv("PREFIXSORT_TRACE") != nullptr;
   return traced;

@@ -7,7 +7,9 @@
 
 namespace prefixsort {
 
-// Runs the seeds from 0 up to `end`. PREFIXSORT_SEEDS=FIRST-END runs others.
+// Runs the seeds from 0 up to `end`. PREFIXSORT_SEEDS=FIRST-END runs others: one, to repeat a failure, or
+// thousands, after a change to the leader. Those find rarer bugs, but take too long for every run. See
+// journal/real-leader-in-simulation.md.
 inline void for_each_seed(uint64_t end, const std::function<void(uint64_t)>& run) {
   uint64_t seed = 0;
   if (const char* seeds = std::getenv("PREFIXSORT_SEEDS")) {

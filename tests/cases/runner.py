@@ -15,7 +15,7 @@ from faults.network import isolated
 
 HERE = Path(__file__).resolve().parent
 MARKS = HERE / "open"
-OLD_RELEASE = Path(os.environ.get("PREFIXSORT_0_4_0", REPOSITORY / "build" / "releases" / "0.4.0"))
+OLD_RELEASE = REPOSITORY / "build" / "releases" / "0.4.0"
 
 
 class Outcome(NamedTuple):
@@ -56,7 +56,6 @@ def run_case(name, control=False, variants=()):
     environment = {key: value for key, value in os.environ.items() if not key.startswith("AWS_")} | {
         "PYTHONPATH": str(HERE.parent),
         "PREFIXSORT_BINARY": str(BINARY.absolute()),
-        "PREFIXSORT_0_4_0": str(OLD_RELEASE.absolute()),
     }
     # The shell stays, as the first process, to reap orphans.
     shell = ["bash", "-c", 'ip link set lo up && "$@"; exit $?', "-"]
