@@ -54,7 +54,7 @@ def test_a_load_and_a_reader_outlive_a_change_of_leader(large):
         wait_until(has_served_for_longer_than_a_pin, "pins to lapse unless renewed", timeout=90)
         assert load.communicate(timeout=60) and load.returncode == 0
         same = first + reader.stdout.read() == as_lines(sorted(old))
-        assert same
+        assert (reader.wait(timeout=60), reader.stderr.read(), same) == (0, b"", True)
     assert read(large, "t") == sorted(new)
 
 

@@ -208,6 +208,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Sorts that hang on one mount fail all other jobs](hung-sorts-fail-other-jobs.md)
 - [Over slow links, a large takedown deposed the leader](large-takedown-deposes-leader.md)
 - [If DNS was late at boot, nodes exited with 2 and stayed down](late-dns-stops-nodes.md)
+- [A leader that was only late cleared a version away under its reader](late-leader-clears-opened-version.md)
 - [Losing the leader soon after a cut had healed stopped three machines](leader-lost-after-healed-cut.md)
 - [Losing the leader soon after a follower was cut off wholly stopped three machines](leader-lost-after-isolation.md)
 - [Nodes went on asking a lost leader for the plan](leader-lost-as-plan-spreads.md)

@@ -108,6 +108,8 @@ class LeaderTerm final : public Catalog::Term {
     shown_until_ms_ = INT64_MAX;
   }
 
+  OpenedVersions take_opened() override { return feed_->take_opened(); }
+
   std::optional<Stamp> shown() const override {
     return has_recalled_ && boot_ms() < shown_until_ms_ ? std::optional(feed_->settled()) : std::nullopt;
   }
@@ -331,8 +333,10 @@ std::string Catalog::serve_peer(std::string_view request) {
     return state_->read_lease->recall(to_stamp(message.poll().recall()), boot_ms()).SerializeAsString();
   if (Keeper& own = *state_->keeper; message.poll().has_reader()) {
     if (message.founding() != own.founding()) return {};
+    const auto& opened = message.poll().opened();
     return own.grants()
-        .serve(message.poll().reader(), own.watch().state(boot_ms()), boot_ms())
+        .serve(message.poll().reader(), own.watch().state(boot_ms()), boot_ms(),
+               {opened.begin(), opened.end()})
         .SerializeAsString();
   }
   if (message.has_poll()) return state_->keeper->watch().serve(message, boot_ms()).SerializeAsString();
@@ -371,12 +375,16 @@ void Catalog::poll_keepers() {
 bool Catalog::is_current(Stamp stamp) { return state_->read_lease->covers(stamp, boot_ms()); }
 
 void Catalog::refresh(KeeperSnapshot& snapshot, const std::function<bool(std::string_view)>& wanted) {
-  constexpr int64_t kAnswerMs = 1000;
   if (snapshot.config.empty() || !state_->keeper->grants().shows(snapshot))
     snapshot = state_->keeper->snapshot(wanted);
+}
+
+void Catalog::confirm(const KeeperSnapshot& snapshot, const std::set<uint64_t>& opened) {
+  constexpr int64_t kAnswerMs = 1000;
   keeper::Request request;
   request.set_founding(state_->keeper->founding());
   request.mutable_poll()->mutable_reader();
+  request.mutable_poll()->mutable_opened()->Assign(opened.begin(), opened.end());
   const auto vouch = std::bind_front(vouch_for, std::cref(snapshot));
   const KeeperGroup keepers(state_->shared->options);
   if (!vouch(keepers.ask_all(members_of(parse_config(snapshot.config)), request, vouch, kAnswerMs)))

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "catalog/config/cluster_file.h"
@@ -63,6 +64,8 @@ class Catalog {
       return write(changes, charge);
     }
     virtual void settle() {}
+    // Those that are news. A version is named by the end of the write that drops it, if not before.
+    virtual OpenedVersions take_opened() { return {}; }
     // The state that readers are shown. Nothing if a write has gone unsettled for so long that keepers may
     // show it.
     virtual std::optional<Stamp> shown() const { return Stamp{epoch(), 0}; }
@@ -102,9 +105,11 @@ class Catalog {
   // Whether this node's read lease shows that no visible write after this one has been confirmed. It keeps a
   // lease only while this is called now and then. Thread-safe, and never waits.
   bool is_current(Stamp stamp);
-  // Asks the keepers whether the snapshot, which may be empty, is what readers must see. If not, it is
-  // replaced by this keeper's records with the wanted keys. Throws kUnreachable if those are in doubt too.
+  // If the snapshot is empty or out of date, replaces it by this keeper's records with the wanted keys.
   void refresh(KeeperSnapshot& snapshot, const std::function<bool(std::string_view)>& wanted);
+  // Throws kUnreachable unless the keepers say that it is what readers must see. They tell the leader that
+  // the versions of these jobs are being read.
+  void confirm(const KeeperSnapshot& snapshot, const std::set<uint64_t>& opened);
 
  private:
   struct State;

@@ -17,6 +17,9 @@ struct Stamp {
 
 using RecordMap = std::map<std::string, std::string>;
 
+// By job: how long ago a keeper opened its version for a reader, in the leader's place.
+using OpenedVersions = std::map<uint64_t, int64_t>;
+
 // Some of one keeper's records.
 struct KeeperSnapshot {
   RecordMap records;

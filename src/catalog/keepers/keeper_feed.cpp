@@ -166,6 +166,13 @@ void KeeperFeed::recall_leases(Stamp write) {
   }
 }
 
+OpenedVersions KeeperFeed::take_opened() {
+  const std::scoped_lock lock(mutex_);
+  OpenedVersions opened;
+  for (const auto& [job, at_ms] : std::exchange(opened_ms_, {})) opened[job] = steady_ms() - at_ms;
+  return opened;
+}
+
 void KeeperFeed::settle(bool is_last) {
   const std::scoped_lock lock(mutex_);
   invariant(unsettled_writes_ > 0, "a write is settled once");
@@ -316,6 +323,10 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   follower.stamp =
       answer.standing() == keeper::SOUND && is_ours ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
   lessees_.add(answer, group_.nodes(), boot_ms());
+  for (const auto& [job, ago_ms] : answer.opened_ago_ms()) {
+    int64_t& at_ms = opened_ms_.try_emplace(job, INT64_MIN).first->second;
+    at_ms = std::max(at_ms, steady_ms() - ago_ms);
+  }
   follower.answers = true;
   follower.incarnation = answer.incarnation();
   follower.verified = answer.verified();

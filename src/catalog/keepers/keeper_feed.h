@@ -23,6 +23,8 @@ class KeeperFeed {
   void await_watchers(Stamp write, const keeper::Config& config);
   // Returns once no read lease can hide this write, which a quorum has. Throws kStale.
   void recall_leases(Stamp write);
+  // Those that the keepers have named since the last call.
+  OpenedVersions take_opened();
   // The keepers learn of it with the next call, which is made at once if it `is_last` for now.
   void settle(bool is_last);
   // The last write that a quorum has, before any that has yet to be settled.
@@ -81,7 +83,8 @@ class KeeperFeed {
   int unsettled_writes_ = 0;
   Stamp durable_;  // the last write that `await_quorum` has passed
   Lessees lessees_;
-  Charge charge_;  // of the last write, until that is confirmed
+  std::map<uint64_t, int64_t> opened_ms_;  // by job
+  Charge charge_;                          // of the last write, until that is confirmed
   std::deque<Write> recent_;
   size_t recent_bytes_ = 0;
   keeper::Config config_;

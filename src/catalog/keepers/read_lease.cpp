@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -100,8 +101,11 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
     visible_ = stamp_;
     unsettled_since_ms_ = now_ms;
   }
-  if (request.settled() != 0 && Stamp{request.epoch(), request.settled()} >= visible_)
+  if (unsettled_since_ms_ && request.settled() != 0 &&
+      Stamp{request.epoch(), request.settled()} >= visible_) {
     unsettled_since_ms_.reset();
+    opened_ms_.clear();  // the leader has the answers of a quorum
+  }
   const std::string config = brief_config(answer.config());
   // Under a new config, later writes may not come here.
   if (std::exchange(config_, config) == config && !unsettled_since_ms_) return;
@@ -114,10 +118,17 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
     lessee.set_life(process.second);
     lessee.set_left_ms(static_cast<uint32_t>(end_ms - now_ms));
   }
+  forget_lapsed_pins(now_ms);
+  for (const auto& [job, at_ms] : opened_ms_)
+    (*answer.mutable_opened_ago_ms())[job] = static_cast<uint32_t>(std::max<int64_t>(0, now_ms - at_ms));
+}
+
+void LeaseGrants::forget_lapsed_pins(int64_t now_ms) {
+  std::erase_if(opened_ms_, [&](const auto& opened) { return now_ms - opened.second >= kPinMs; });
 }
 
 keeper::Answer LeaseGrants::serve(const keeper::Lessee& reader, const KeeperWatch::State& watch,
-                                  int64_t now_ms) {
+                                  int64_t now_ms, const Ids& opened) {
   const std::scoped_lock lock(mutex_);
   keeper::Answer answer;
   if (!watch.is_unbroken || verified_spell_ != watch.spell) return answer;
@@ -126,6 +137,8 @@ keeper::Answer LeaseGrants::serve(const keeper::Lessee& reader, const KeeperWatc
   set_stamp(answer.mutable_stamp(), stamp_);
   set_stamp(answer.mutable_visible(), watch.heard > stamp_ ? watch.heard : visible_);
   answer.set_is_settled(!unsettled_since_ms_ || now_ms - *unsettled_since_ms_ > kUnsettledMs + lease_ms_);
+  forget_lapsed_pins(now_ms);
+  for (const uint64_t job : opened) opened_ms_[job] = now_ms;
   if (reader.life() == kAnyLife) return answer;
   const int64_t lease_ms = std::min<int64_t>(reader.left_ms(), lease_ms_);
   int64_t& end_ms = ends_ms_[{reader.node(), reader.life()}];

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "catalog/keepers/keeper_watch.h"
+#include "protocol/ids.h"
 
 // A *read lease* lets a node answer from what it has cached of the catalogue (Gray and Cheriton, 1989). A
 // write is *visible* if it changes what a read gives.
@@ -16,6 +17,9 @@
 // Two quorums share a keeper, so each lease either names the write or is recalled. No leader is needed to
 // renew one. journal/read-leases.md has the argument, and what it assumes of clocks. These classes have no
 // clock or socket of their own.
+//
+// A version that a keeper opens in the leader's place is noted by a quorum in the same way. So the leader has
+// heard of its reader by the end of any write that drops it.
 namespace prefixsort {
 
 // A keeper gets at most 250 polls a second.
@@ -75,13 +79,16 @@ class LeaseGrants {
   // Takes the keeper's state from its answer to a leader, and adds the lessees if that needs them.
   void follow(const keeper::Request& request, uint64_t watch_spell, keeper::Answer& answer, int64_t now_ms);
   // Refuses unless a leader has found this process up to date, so no old disk or snapshot counts.
-  keeper::Answer serve(const keeper::Lessee& reader, const KeeperWatch::State& watch, int64_t now_ms);
+  keeper::Answer serve(const keeper::Lessee& reader, const KeeperWatch::State& watch, int64_t now_ms,
+                       const Ids& opened = {});
 
   Stamp visible() const;
   // Whether this keeper would still give readers the same records.
   bool shows(const KeeperSnapshot& snapshot) const;
 
  private:
+  void forget_lapsed_pins(int64_t now_ms);
+
   const int64_t started_ms_;
   std::atomic<int64_t> lease_ms_ = read_lease_ms(1);
   mutable std::mutex mutex_;
@@ -91,6 +98,7 @@ class LeaseGrants {
   std::optional<int64_t> unsettled_since_ms_;
   std::optional<uint64_t> verified_spell_;
   std::map<std::pair<NodeId, uint32_t>, int64_t> ends_ms_;  // by node and life
+  std::map<uint64_t, int64_t> opened_ms_;                   // by job, until a leader has been told
 };
 
 // The leader's side: the processes whose leases may not have ended.

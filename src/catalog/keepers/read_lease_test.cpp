@@ -52,5 +52,26 @@ TEST(ReadLease, ANodeWithoutReadersPollsNobody) {
   EXPECT_TRUE(lease.next_round(kKeepers, 8, 1 + ReadLease::kIdleMs).keepers.empty());
 }
 
+TEST(LeaseGrants, NameAnOpenedVersionUntilTheNextVisibleWriteIsSettled) {
+  LeaseGrants grants(0);
+  const auto follow = [&](Stamp stamp, Stamp settled, int64_t now_ms) {
+    keeper::Request request;
+    request.set_epoch(settled.epoch);
+    request.set_settled(settled.sequence);
+    keeper::Answer answer;
+    answer.set_verified(true);
+    set_stamp(answer.mutable_stamp(), stamp);
+    grants.follow(request, 0, answer, now_ms);
+    return OpenedVersions(answer.opened_ago_ms().begin(), answer.opened_ago_ms().end());
+  };
+  follow(kOld, kOld, 0);
+  ASSERT_TRUE(grants.serve({}, {.is_unbroken = true}, 100, {7}).accepted());
+  follow(kOld, kOld, 200);
+  EXPECT_EQ(follow(kNew, kOld, 300), (OpenedVersions{{7, 200}}));
+  EXPECT_EQ(follow(kNew, kOld, 400), (OpenedVersions{{7, 300}}));  // that answer may have been lost
+  follow(kNew, kNew, 500);
+  EXPECT_TRUE(follow({1, 3}, kNew, 600).empty());
+}
+
 }  // namespace
 }  // namespace prefixsort

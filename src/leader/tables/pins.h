@@ -16,11 +16,14 @@ namespace prefixsort {
 class Pins {
  public:
   void renew(uint64_t job) { renewed_ms_[job] = served_ms_; }
+  void renew_as_of(uint64_t job, int64_t ago_ms) {
+    int64_t& renewed_ms = renewed_ms_.try_emplace(job, INT64_MIN).first->second;
+    renewed_ms = std::max(renewed_ms, served_ms_ - ago_ms);
+  }
   // For look-ups, which begin again if their version has gone.
   void renew_briefly(uint64_t job) {
     constexpr int64_t kBriefMs = 1000;
-    int64_t& renewed_ms = renewed_ms_.try_emplace(job, INT64_MIN).first->second;
-    renewed_ms = std::max(renewed_ms, served_ms_ - lapse_ms() + kBriefMs);
+    renew_as_of(job, lapse_ms() - kBriefMs);
   }
   void release(uint64_t job) { renewed_ms_.erase(job); }
   bool holds(uint64_t job) const { return renewed_ms_.contains(job); }

@@ -148,6 +148,10 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   tended_ms_ = now_ms;
   is_repairing_ = false;
   if (std::exchange(may_drop_versions_, false)) drop_old_versions();
+  // After the last write that could drop a version.
+  for (const auto& [job, ago_ms] : context_.records.term().take_opened()) {
+    if (context_.records.has("manifest", job)) pins_.renew_as_of(job, ago_ms);
+  }
   const RepairLevel most = settled ? RepairLevel::kFull : RepairLevel::kReadable;
   std::set<uint64_t> needed = jobs_.open;
   for (const auto& [name, table] : context_.records.tables()) {

@@ -100,6 +100,7 @@ void StandIn::answer_all() {
   lock.unlock();
   try {
     load();
+    catalog_.confirm(snapshot_, versions_to_pin(calls));
   } catch (const std::exception& error) {
     for (const Asking& one : calls) one.call->refuse({Fault::kStale, error.what()});
     return;
@@ -116,6 +117,19 @@ void StandIn::load() {
   snapshot_ = std::move(taken);
   loaded_stamp_ = snapshot_.stamp;
   hold(loaded_->records.memory_bytes());
+}
+
+std::set<uint64_t> StandIn::versions_to_pin(const std::vector<Asking>& calls) const {
+  std::set<uint64_t> jobs;
+  for (const Asking& one : calls) {
+    if (!one.request->has_open_table() || one.request->open_table().has_held_outline()) continue;
+    try {
+      jobs.insert(version_named(loaded_->records, one.request->open_table().name()).job());
+    } catch (const Error&) {
+      // It is a view, or its answer will say what is wrong.
+    }
+  }
+  return jobs;
 }
 
 std::string StandIn::answer(const pb::Request& request) {

@@ -7,8 +7,8 @@
 namespace prefixsort {
 
 // Opens tables for readers that get no answer from a leader. It goes by this keeper's own records, once a
-// quorum has vouched for them, and asks all nodes which segments they hold. It pins nothing, since only a
-// leader deletes, and a new one gives all readers time. Thread-safe.
+// quorum has vouched for them, and asks all nodes which segments they hold. The leader may only be late,
+// so that quorum tells it which versions to pin. Thread-safe.
 class StandIn {
  public:
   StandIn(NodeContext& node, Catalog& catalog);
@@ -28,6 +28,7 @@ class StandIn {
 
   void answer_all();
   void load();
+  std::set<uint64_t> versions_to_pin(const std::vector<Asking>& calls) const;
   std::string answer(const pb::Request& request);
   void hold(uint64_t bytes);
 

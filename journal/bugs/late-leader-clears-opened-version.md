@@ -1,0 +1,19 @@
+# A leader that was only late cleared a version away under its reader
+
+**How it showed.** On overloaded machines, `test_a_load_and_a_reader_outlive_a_change_of_leader` once got a part of a replaced version, and `append_cut_off` got a 404 for a table that existed.
+The first run did not record how `cat` ended. Forced into the order below, it exits 1 and says why.
+
+**Cause.** A keeper [opens a table](../read-leases.md#with-no-leader) for a client that has not reached the leader within 30 ms. It pinned nothing, since a new leader gives all readers time. But the leader may only be late, and then
+heard of the reader at its first renewal, 5 s on. A version that was dropped before that went at once. The change of leader in those tests was a wrong lead.
+
+**Fix.** The keeper already has a quorum vouch for its records. That poll now names the versions, and each keeper passes them on with its answer to the next visible write. The two quorums share a keeper, so the leader pins a version before it can clear it away.
+
+A reader that is out of the leader's reach for 30 s can still lose its version. Over HTTP it then begins again if it has sent nothing, and otherwise breaks off. It never gets 404.
+
+**Rejected, by argument.** A pin sent at once can lose the race against the very commit that made the leader late. Keeping every dropped version for 30 s would keep 300 under ten appends a second.
+
+**Test.** `tests/test_readers_keep_versions.py`. Both of its tests failed before.
+
+**Cost.** About 16 bytes a keeper, in the answers to one write, for each version that was so opened.
+
+**Left.** A keeper forgets these notes when it restarts. If it was the only one that the quorums shared, the reader is unpinned until its first renewal, as before.
