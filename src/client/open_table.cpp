@@ -100,8 +100,9 @@ bool OpenTable::locate(size_t range) {
     found = client_.ask<pb::RangeView>(request, {.patience_ms = kLocatePatienceMs});
   } catch (const Error& error) {
     if (error.fault() == Fault::kUnreachable) return false;
-    if (error.fault() == Fault::kMissing && !pin_) throw ViewCache::Outlived();
-    fail(error.fault(), "cannot go on reading {}: {}", describe(range), error.what());
+    const std::string message = fmt::format("cannot go on reading {}: {}", describe(range), error.what());
+    if (error.fault() == Fault::kMissing) throw Outlived(message);
+    throw Error(error.fault(), message);
   }
   const std::lock_guard lock(mutex_);
   if (found.SerializeAsString() == view_.ranges[range]->SerializeAsString()) return true;

@@ -23,6 +23,12 @@ struct OrdinalSpan {
 enum class ReadStep : uint8_t { kGoOn, kAwaitRebuild, kAwaitLostRange };
 using ReadWatcher = std::function<void(ReadStep)>;
 
+// The version that a read had opened has been cleared away. The table may well exist, so the read can begin
+// again, unless it has given out keys.
+struct Outlived : Error {
+  explicit Outlived(const std::string& message) : Error(Fault::kFailed, message) {}
+};
+
 // One version of a table, which stays readable while this lives, even if the table is replaced or
 // removed. Thread-safe.
 class OpenTable {
@@ -56,7 +62,7 @@ class OpenTable {
   // Tells the watcher, before each short wait for the range. `needs_segment` if its spread copy will not do.
   void note_step(size_t range, bool needs_segment = false) const;
 
-  // Asks the leader where the range is now. False if no leader answers at once.
+  // Asks the leader where the range is now. False if no leader answers at once. Throws Outlived.
   bool locate(size_t range);
   // Asks where its spread copy is. Throws if no leader answers at once, or if that copy cannot be read.
   pb::SpreadView locate_spread(size_t range, const std::function<void()>& check);

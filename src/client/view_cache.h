@@ -41,8 +41,6 @@ class ViewCache {
    private:
     static inline thread_local bool is_given_ = false;
   };
-  // Tells such a read to begin again.
-  struct Outlived : std::exception {};
 
   // Nothing if the table must be opened at the leader, as while a long list of takedowns is on its way.
   std::optional<SharedView> open(const std::string& name, const KeyBounds& bounds);

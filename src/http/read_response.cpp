@@ -142,7 +142,7 @@ class LookupResponse final : public PieceWriter {
       const Gateway::Slot turn = gateway_.take_lookup_turn();
       const ViewCache::Consent cached;
       read(*this);
-    } catch (const ViewCache::Outlived&) {
+    } catch (const Outlived&) {
       return false;
     } catch (const TooLarge&) {
       return false;
@@ -209,7 +209,14 @@ bool serve_lookup(const ApiCall& call, ReadKind kind, const std::function<void(R
 }  // namespace
 
 void serve_read(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read) {
-  if (!serve_lookup(call, kind, read)) BulkResponse(call).run(read);
+  if (serve_lookup(call, kind, read)) return;
+  try {
+    BulkResponse(call).run(read);
+  } catch (const Outlived&) {
+    // This node has been out of the leader's reach for longer than a pin lasts.
+    if (call.connection.has_responded()) throw;
+    BulkResponse(call).run(read);
+  }
 }
 
 void serve_listing(const ApiCall& call, const ResponseHead& head, const std::function<std::string()>& make) {
