@@ -18,23 +18,11 @@
 #include "exchange/origin/packed_run.h"
 #include "exchange/owner/range_pull.h"
 #include "exchange/planning/training.h"
-#include "exchange/test_channel.h"
 #include "sorter/runs.h"
+#include "timed_channel.h"
 
 namespace prefixsort {
 namespace {
-
-class TimedChannel : public TestChannel {
- public:
-  using TestChannel::TestChannel;
-  Answer next() override {
-    seconds -= cpu_seconds();
-    Answer answer = TestChannel::next();
-    seconds += cpu_seconds();
-    return answer;
-  }
-  double seconds = 0;
-};
 
 // Deals one in `stride` of the keys to so many sources.
 std::vector<SortedKeys> deal(const SortedKeys& keys, size_t count, size_t stride) {
@@ -116,11 +104,12 @@ void measure(const std::vector<SourceRuns>& sources, const std::deque<SliceTable
     for (size_t at = 0; at < tables.size(); ++at) {
       if (const auto slice = tables[at].find(plan, range)) slices.stored[at] = *slice;
     }
+    TimedChannel::seconds = 0;
     TimedChannel channel(sources, budget, slices);
     const double start_s = cpu_seconds();
     RangePull pull(channel, budget, plan.packing, sources.size());
     pull.settle_order(bounds);
-    const double settled_s = cpu_seconds() - channel.seconds;
+    const double settled_s = cpu_seconds() - TimedChannel::seconds;
     RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0}, plan.packing.model);
     SegmentWriter::Options options{.bounds = bounds, .model = plan.packing.model, .recovery = &recovery};
     options.layout.set_part_bytes(256 << 20);
@@ -130,8 +119,8 @@ void measure(const std::vector<SourceRuns>& sources, const std::deque<SliceTable
     prefix_bytes += static_cast<double>(metadata.prefix_sum());
     written += to_totals(metadata.kept());
     ordering_s += settled_s - start_s;
-    writing_s += cpu_seconds() - channel.seconds - settled_s;
-    origins_s += channel.seconds;
+    writing_s += cpu_seconds() - TimedChannel::seconds - settled_s;
+    origins_s += TimedChannel::seconds;
     for (const TestChannel::Call& call : channel.calls) {
       wire_bytes += static_cast<double>(call.wire_bytes);
       if (call.counter == Counter::kSort) sort_bytes += static_cast<double>(call.wire_bytes);

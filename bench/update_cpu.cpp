@@ -12,26 +12,14 @@
 #include "delta/range_update.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/owner/segment_writer.h"
-#include "exchange/test_channel.h"
 #include "sorter/runs.h"
+#include "timed_channel.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr size_t kRuns = 14;
 const std::string kSecret(KeyedHash::kSecretBytes, 's');
-
-class TimedChannel : public TestChannel {
- public:
-  using TestChannel::TestChannel;
-  Answer next() override {
-    seconds -= cpu_seconds();
-    Answer answer = TestChannel::next();
-    seconds += cpu_seconds();
-    return answer;
-  }
-  static inline double seconds = 0;
-};
 
 File write_base(std::span<const Entry> keys, const pb::Layout& layout, const Path& path) {
   KeyFileWriter file(File::create(path), {.codec = Codec::kLight});

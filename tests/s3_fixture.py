@@ -7,7 +7,6 @@ import os
 import shutil
 import socket
 import subprocess
-import threading
 from pathlib import Path
 
 import boto3
@@ -15,6 +14,7 @@ import botocore.config
 import botocore.handlers
 import pytest
 from cluster_fixture import REPOSITORY, wait_until
+from local_server import LocalServer
 
 MINIO = shutil.which("minio", path=f"{REPOSITORY}/build/minio/bin:{os.environ['PATH']}")
 ACCESS_KEY, SECRET_KEY = "tester", "not/a+secret"
@@ -112,32 +112,18 @@ class Minio:
         return [item["Key"] for page in pages for item in page.get("Contents", [])]
 
 
-class Proxy(http.server.ThreadingHTTPServer):
+class Proxy(LocalServer):
     """`meddle(request)` sees each request first. It may return "busy", "drop", "cut" (in mid-body), or
     "lose" (the answer, after the server has acted), or a status, headers and body to answer with itself."""
 
-    request_queue_size = 128
-
     def __init__(self, minio):
-        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        super().__init__(ProxyHandler)
         self.minio = minio
-        self.endpoint = f"http://127.0.0.1:{self.server_port}"
         self.reset()
 
     def reset(self):
         self.meddle = lambda request: None
         self.requests = []
-
-    def __enter__(self):
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-        return self
-
-    def __exit__(self, *_):
-        self.shutdown()
-        self.server_close()
-
-    def handle_error(self, *_):
-        """Nodes hang up when they are killed, or have read enough."""
 
 
 class ProxyHandler(http.server.BaseHTTPRequestHandler):

@@ -12,6 +12,8 @@ import uuid
 from urllib.parse import parse_qsl, quote, unquote
 from xml.sax.saxutils import escape
 
+from local_server import LocalServer
+
 
 def element(name, *children, **fields):
     inner = "".join(f"<{field}>{escape(str(value))}</{field}>" for field, value in fields.items())
@@ -32,12 +34,9 @@ def hash_of_parts(data, sizes, digest=lambda data: hashlib.md5(data).digest()):
     return digest(b"".join(digest(stream.read(size)) for size in sizes))
 
 
-class StandIn(http.server.ThreadingHTTPServer):
-    request_queue_size = 128
-
+class StandIn(LocalServer):
     def __init__(self):
-        super().__init__(("127.0.0.1", 0), Handler)
-        self.endpoint = f"http://127.0.0.1:{self.server_port}"
+        super().__init__(Handler)
         self.lock = threading.Lock()
         self.objects = {}  # by "bucket/key"
         self.fields = {}  # likewise: more headers, or another ETag
@@ -46,17 +45,6 @@ class StandIn(http.server.ThreadingHTTPServer):
         self.regions = {}  # by bucket, unless it is in us-east-1
         self.token = None  # the only one that has not expired
         self.meddle = lambda request: None
-
-    def __enter__(self):
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-        return self
-
-    def __exit__(self, *_):
-        self.shutdown()
-        self.server_close()
-
-    def handle_error(self, *_):
-        """Nodes hang up when they have read enough."""
 
     def answer(self, method, name, query, headers, body):
         region = self.regions.get(name.split("/")[0], "us-east-1")

@@ -4,32 +4,17 @@ them.
 
 Files with other paths and other bytes are not one file, so the `--local` job must commit all keys."""
 
-import os
-import time
 from pathlib import Path
 
-from cases.rig.basics import ROOT, need, shell, wait
-from cases.rig.disks import Mount
+from cases.rig.basics import ROOT
+from cases.rig.disks import Mount, write_alike_on_fresh_disks
 from cases.rig.inputs import sorted_text, url_text
 from cases.rig.local import LocalCluster
 
 
 def show(control):
     texts = {Path(ROOT, "disks", name, "shard"): url_text(name, 100) for name in ("n0", "n1", "n2")}
-    for shard in texts:
-        shell(f"mkdir -p {shard.parent} && mount -t tmpfs -o size=4m disk {shard.parent}")
-
-    def write_alike():
-        for shard, text in texts.items():
-            # A file that has been looked at, even by Python's `open`, may get finer times.
-            shard.unlink(missing_ok=True)
-            os.write(descriptor := os.open(shard, os.O_CREAT | os.O_WRONLY), text)
-            os.close(descriptor)
-            if control:
-                time.sleep(0.05)
-        return control or len({(s.st_ino, s.st_mtime_ns, s.st_ctime_ns) for s in map(Path.stat, texts)}) == 1
-
-    need(wait(write_alike, 10, 0.02), "a kernel that gives such files the same inode number and times")
+    write_alike_on_fresh_disks(texts, apart=control)
     pool = Path(ROOT, "pool")
     pool.mkdir()
     for name in ("n0", "n1", "n2"):

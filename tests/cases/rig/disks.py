@@ -6,6 +6,7 @@ import os
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 from cases.rig.basics import need, need_program, need_root, shell, until, wait
@@ -17,6 +18,24 @@ def make_ext4(image, megabytes, options="-m 0"):
     need_root("loop devices")
     need(subprocess.run(["losetup", "--find"], capture_output=True).returncode == 0, "loop devices")
     shell(f"truncate -s {megabytes}M {image} && mkfs.ext4 -q {options} {image}")
+
+
+def write_alike_on_fresh_disks(texts, apart=False):
+    """Gives each file a tmpfs of its own. Unless `apart`, all get the same inode number and times."""
+    for shard in texts:
+        shell(f"mkdir -p {shard.parent} && mount -t tmpfs -o size=4m disk {shard.parent}")
+
+    def write_alike():
+        for shard, text in texts.items():
+            # A file that has been looked at, even by Python's `open`, may get finer times.
+            shard.unlink(missing_ok=True)
+            os.write(descriptor := os.open(shard, os.O_CREAT | os.O_WRONLY), text)
+            os.close(descriptor)
+            if apart:
+                time.sleep(0.05)
+        return apart or len({(s.st_ino, s.st_mtime_ns, s.st_ctime_ns) for s in map(Path.stat, texts)}) == 1
+
+    need(wait(write_alike, 10, 0.02), "a kernel that gives such files the same inode number and times")
 
 
 def mount_image(image, folder):
