@@ -16,6 +16,7 @@ namespace {
 constexpr uint32_t kSlots = Automata::kSlots;
 constexpr uint32_t kEscape = Automata::kEscape;
 
+constexpr uint32_t kLetterBits = 32 - Automata::kLetterShift;
 constexpr uint32_t kSeedBits = 2 * Automata::kSlotBits;
 
 using ByLane = std::array<Vector, kLanes / kWidth>;
@@ -66,13 +67,14 @@ struct Layout {
 #pragma clang attribute push(__attribute__((always_inline)), apply_to = function)
 
 // States follow from the letters first to last. Lists each step's moves, after the first states.
+// `triples` has each letter and the two after it, so that one gather serves three steps.
 inline uint32_t* follow(Vectors cpu, const Automata& automata, const Layout& layout, const Letters& all,
-                        const uint16_t* letters, uint32_t* path) {
+                        const uint32_t* triples, uint32_t* path) {
   const uint32_t* const moves = automata.moves.data();
-  ByLane at, ends, states, first_row, first_escape, state, row, next_row;
-  const auto row_at = [&](size_t half, Vector place) {
-    const Vector letter = place < ends[half] ? cpu.gather(letters, place) & UINT16_MAX : Vector(0);
-    return (letter * states[half]) + first_row[half];
+  ByLane at, ends, states, first_row, first_escape, state, row, ahead;
+  const auto row_of = [&](size_t half, Vector letters, Vector place) {
+    return place < ends[half] ? (letters % (1U << kLetterBits) * states[half]) + first_row[half]
+                              : first_row[half];
   };
 #pragma unroll
   for (size_t half = 0; half < 2; ++half) {
@@ -85,37 +87,45 @@ inline uint32_t* follow(Vectors cpu, const Automata& automata, const Layout& lay
         layout.spread(half, [&](size_t stream) { return members[stream].first_move; }) - state[half];
     first_escape[half] =
         layout.spread(half, [&](size_t stream) { return members[stream].first_escape_state; });
-    row[half] = row_at(half, at[half]);
-    next_row[half] = row_at(half, at[half] + 1);
+    row[half] = row_of(half, cpu.gather(triples, at[half]), at[half]);
     store(state[half], path + (half * kWidth));
   }
-  for (path += kLanes; mask_of((at[0] < ends[0]) | (at[1] < ends[1])) != 0; path += kLanes) {
+  path += kLanes;
+  for (size_t known = 0; mask_of((at[0] < ends[0]) | (at[1] < ends[1])) != 0; path += kLanes, --known) {
+    if (known == 0) {
+      ahead = {cpu.gather(triples + 1, at[0]), cpu.gather(triples + 1, at[1])};
+      known = 3;
+    }
 #pragma unroll
     for (size_t half = 0; half < 2; ++half) {
+      const Vector next_row = row_of(half, ahead[half], at[half] + 1);
       const Vector move = cpu.gather(moves, row[half] + state[half]);
       store(at[half] < ends[half] ? move : Vector(0), path + (half * kWidth));
       state[half] = move % kSlots;
       const auto goes_on = state[half] < first_escape[half];
-      row[half] = goes_on ? next_row[half] : row[half];
+      row[half] = goes_on ? next_row : row[half];
+      ahead[half] = goes_on ? ahead[half] >> kLetterBits : ahead[half];
       at[half] = __builtin_elementwise_min(goes_on ? at[half] + 1 : at[half], ends[half]);
-      next_row[half] = row_at(half, at[half] + 1);
     }
   }
   return path;
 }
 
-inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout& layout, const Letters& all,
-                             std::string_view seeds, uint16_t* letters, uint32_t* path, char* packed) {
-  for (size_t at = 0; at < all.counts[kFieldStream]; at += kWidth) store(load(all.fields + at), letters + at);
-  for (size_t stream = kFieldStream + 1; stream < kStreams; ++stream) {
-    uint16_t* const first = letters + (layout.first_lanes[stream] * layout.letters);
-    for (size_t at = 0; at < all.counts[stream]; at += 2 * kWidth) {
-      const auto some = load_as<VectorOf<uint8_t, 2 * kWidth>>(all.bytes[stream] + at);
-      const auto wide = __builtin_convertvector(some, VectorOf<uint16_t, 2 * kWidth>);
-      std::memcpy(first + at, &wide, sizeof wide);
-    }
+// What lies past the letters may be anything, and spoils none of those before it.
+inline void list_triples(const auto* letters, size_t count, uint32_t* triples) {
+  for (size_t at = 0; at < count; at += kWidth) {
+    const Vector later = load(letters + at + 1) | load(letters + at + 2) << kLetterBits;
+    store(load(letters + at) | later << kLetterBits, triples + at);
   }
-  uint32_t* const end = follow(cpu, automata, layout, all, letters, path);
+}
+
+inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout& layout, const Letters& all,
+                             std::string_view seeds, uint32_t* triples, uint32_t* path, char* packed) {
+  list_triples(all.fields, all.counts[kFieldStream], triples);
+  for (size_t stream = kFieldStream + 1; stream < kStreams; ++stream)
+    list_triples(all.bytes[stream], all.counts[stream],
+                 triples + (layout.first_lanes[stream] * layout.letters));
+  uint32_t* const end = follow(cpu, automata, layout, all, triples, path);
 
   // Values follow only last to first. The bits and their numbers take the moves' place.
   const uint16_t* const values = automata.values.data();
@@ -232,7 +242,7 @@ LaneCoder::Packed LaneCoder::put(const Automata& automata, const Letters& letter
   const Layout layout(letters.counts);
   const size_t most = (layout.most_steps() + 8) * kLanes;
   char* const start = packed_.make(most * Automata::kSlotBits / 8);
-  return {{start, run_on_vectors<put_lanes>(automata, layout, letters, seeds, by_lane_.make(most),
+  return {{start, run_on_vectors<put_lanes>(automata, layout, letters, seeds, by_lane_.make(most / 2),
                                             by_step_.make(most), start)},
           layout.seed_bytes()};
 }
@@ -241,9 +251,9 @@ LaneCoder::Packed LaneCoder::take(const Automata& automata, std::string_view pac
                                   char* seeds) {
   const Layout layout(letters.counts);
   const size_t most = (layout.most_steps() + 8) * kLanes;
-  const size_t bytes =
-      run_on_vectors<take_lanes>(automata, layout, letters, seeds, packed,
-                                 reinterpret_cast<uint16_t*>(by_step_.make(most / 2)), by_lane_.make(most));
+  const size_t bytes = run_on_vectors<take_lanes>(automata, layout, letters, seeds, packed,
+                                                  reinterpret_cast<uint16_t*>(by_step_.make(most / 2)),
+                                                  reinterpret_cast<uint16_t*>(by_lane_.make(most / 2)));
   require(bytes <= packed.size());
   return {packed.substr(0, bytes), layout.seed_bytes()};
 }

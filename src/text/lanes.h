@@ -36,7 +36,7 @@ class LaneCoder {
   Packed take(const Automata& automata, std::string_view packed, const Letters& letters, char* seeds);
 
  private:
-  Room<uint16_t> by_lane_;
+  Room<uint32_t> by_lane_;
   Room<uint32_t> by_step_;
   Room<char> packed_;
 };
