@@ -53,6 +53,10 @@ class FieldList {
       return pass_line();
     const size_t first = first_from(cut + 1) - 1;
     next_ = first_from(line_end_);
+    // A merge reads more lists at once than the processor follows by itself.
+    __builtin_prefetch(tokens() + next_ + 24);
+    __builtin_prefetch(tokens() + next_ + 40);
+    __builtin_prefetch(all + next_ + 48);
     return Line(tokens() + first, all + first, all[next_] == line_end_ ? next_ - first : 0, cut);
   }
 
