@@ -82,14 +82,6 @@ bool read_plain_object(std::string_view text, std::vector<CdxField>& fields) {
   return take_sign(text, '}') && trimmed(text, " \r").empty();
 }
 
-void add_json(std::string& line, std::string_view text, bool is_string) {
-  if (is_string && needs_no_escape(text)) {
-    ((line += '"') += text) += '"';
-  } else {
-    line += (is_string ? Json(text) : Json::parse(text)).dump(-1, ' ', true, Json::error_handler_t::replace);
-  }
-}
-
 }  // namespace
 
 CdxLine::CdxLine(std::string_view text)
@@ -174,6 +166,15 @@ void CdxLine::set_field(std::string_view name, std::string_view value) {
   (found == fields_.end() ? fields_.emplace_back() : *found) = field;
 }
 
+void add_json(std::string& out, std::string_view text, bool is_string, bool in_ascii) {
+  if (is_string && needs_no_escape(text)) {
+    ((out += '"') += text) += '"';
+  } else {
+    out +=
+        (is_string ? Json(text) : Json::parse(text)).dump(-1, ' ', in_ascii, Json::error_handler_t::replace);
+  }
+}
+
 std::string to_json_line(std::span<const CdxField> fields) {
   constexpr size_t kUsualBytes = 512;
   std::string line;
@@ -181,8 +182,8 @@ std::string to_json_line(std::span<const CdxField> fields) {
   line += '{';
   for (const CdxField& field : fields) {
     if (line.size() > 1) line += ',';
-    add_json(line, field.name, true);
-    add_json(line += ':', field.value, field.is_string);
+    add_json(line, field.name, true, true);
+    add_json(line += ':', field.value, field.is_string, true);
   }
   line += "}\n";
   return line;

@@ -49,6 +49,8 @@ class CdxLine {
   mutable std::forward_list<std::string> kept_;  // names and values that are not in the text
 };
 
+// A field's name or value. Bytes that are not UTF-8 become U+FFFD.
+void add_json(std::string& out, std::string_view text, bool is_string = true, bool in_ascii = false);
 // One line of JSON in ASCII, as pywb writes it. Its clients would take other bytes for Latin-1, and some of
 // them for line ends.
 std::string to_json_line(std::span<const CdxField> fields);

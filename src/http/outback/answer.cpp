@@ -61,9 +61,13 @@ std::string_view own_field_name(std::string_view name) {
   return pywb_name(name);
 }
 
-Json outback_field(const CdxLine& line, std::string_view name) {
+std::string outback_json(const CdxLine& line, std::string_view name) {
   const Value value = value_of(line, name);
-  return value ? std::visit([](auto some) { return Json(some); }, *value) : Json();
+  if (!value) return "null";
+  if (const auto* number = std::get_if<int64_t>(&*value)) return fmt::to_string(*number);
+  std::string json;
+  add_json(json, std::get<std::string_view>(*value));
+  return json;
 }
 
 std::string outback_text(const CdxLine& line, std::string_view name) {

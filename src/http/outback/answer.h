@@ -33,7 +33,7 @@ class OutbackAnswer : private ReadResponse {
 };
 
 // By OutbackCDX's names and types. What the line lacks is "-", or null if it would be a number.
-Json outback_field(const CdxLine& line, std::string_view name);
+std::string outback_json(const CdxLine& line, std::string_view name);
 std::string outback_text(const CdxLine& line, std::string_view name);
 // Our name for one of its fields.
 std::string_view own_field_name(std::string_view name);

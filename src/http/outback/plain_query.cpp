@@ -30,7 +30,32 @@ std::string to_own_filter(std::string_view text) {
                      contains ? ".*" : "", expression);
 }
 
-std::string to_compact(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+// A JSON object, as the names and the JSON of their values.
+class Members {
+ public:
+  Members() { members_.reserve(kUsualMembers); }
+
+  // Empty, to be filled.
+  std::string& operator[](std::string_view name) {
+    const auto found = std::ranges::find(members_, name, &Member::first);
+    return (found == members_.end() ? members_.emplace_back(name, "") : *found).second.erase();
+  }
+
+  void add_to(std::string& out) const {
+    out += '{';
+    for (const auto& [name, json] : members_) {
+      if (&name != &members_.front().first) out += ',';
+      add_json(out, name);
+      (out += ':') += json;
+    }
+    out += '}';
+  }
+
+ private:
+  static constexpr size_t kUsualMembers = 16;
+  using Member = std::pair<std::string_view, std::string>;
+  std::vector<Member> members_;
+};
 
 class PlainAnswer : public OutbackAnswer {
  public:
@@ -47,7 +72,7 @@ class PlainAnswer : public OutbackAnswer {
     if (output_ != "json" && output_ != "jsondict")
       return run(output_ == "cdxj" ? "text/x-cdxj" : "text/plain; charset=utf-8", "");
     has_rows_ = output_ == "json";
-    run("application/json", has_rows_ ? "[" + to_compact(fields_) : "[");
+    run("application/json", has_rows_ ? "[" + std::string(trimmed(to_text(fields_, -1), "\n")) : "[");
     put("]");
   }
 
@@ -74,38 +99,48 @@ class PlainAnswer : public OutbackAnswer {
   }
 
   bool take(const CdxLine& line) override {
+    row_ = std::exchange(has_rows_, output_ == "json" || output_ == "jsondict") ? "," : "";
     if (output_ == "cdxj") {
-      put(fmt::format("{} {} {}\n", line.urlkey(), line.timestamp(), to_compact(cdxj_object(line))));
-    } else if (output_ == "json" || output_ == "jsondict") {
-      put((std::exchange(has_rows_, true) ? "," : "") + to_compact(json_row(line)));
+      (((row_ += line.urlkey()) += ' ') += line.timestamp()) += ' ';
+      cdxj_object(line).add_to(row_);
+      row_ += '\n';
+    } else if (output_ == "jsondict") {
+      json_object(line).add_to(row_);
+    } else if (output_ == "json") {
+      row_ += '[';
+      add_values(line, outback_json, ',');
+      row_ += ']';
     } else {
-      row_.clear();
-      for (const std::string_view name : fields_) (row_ += outback_text(line, name)) += ' ';
-      if (!row_.empty()) row_.pop_back();
-      put(row_ += '\n');
+      add_values(line, outback_text, ' ');
+      row_ += '\n';
     }
+    put(row_);
     return true;
   }
 
-  Json json_row(const CdxLine& line) const {
-    Json row = output_ == "json" ? Json::array() : Json::object();
-    for (const std::string_view name : fields_) {
-      const Json value = outback_field(line, name);
-      if (row.is_array()) row.push_back(value);
-      if (row.is_object() && !value.is_null() && value != "-") row[std::string(name)] = value;
-    }
-    return row;
+  void add_values(const CdxLine& line, decltype(outback_text) word, char separator) {
+    for (const std::string_view name : fields_) (row_ += word(line, name)) += separator;
+    if (!fields_.empty()) row_.pop_back();
   }
 
-  Json cdxj_object(const CdxLine& line) const {
-    Json object = Json::object();
+  Members json_object(const CdxLine& line) const {
+    Members object;
+    for (const std::string_view name : fields_) {
+      if (std::string json = outback_json(line, name); json != "null" && json != R"("-")")
+        object[name] = std::move(json);
+    }
+    return object;
+  }
+
+  Members cdxj_object(const CdxLine& line) const {
+    Members object;
     for (const std::string_view name : fields_) {
       const std::string text = outback_text(line, name);
-      if (name != "urlkey" && name != "timestamp" && text != "-") object[std::string(name)] = text;
+      if (name != "urlkey" && name != "timestamp" && text != "-") add_json(object[name], text);
     }
     for (const auto& [name, value, is_string] : line.fields()) {
       if (has_all_fields_ && std::ranges::count(fields_, pywb_name(name), own_field_name) == 0)
-        object[std::string(name)] = is_string ? Json(value) : Json::parse(value);
+        add_json(object[name], value, is_string);
     }
     return object;
   }

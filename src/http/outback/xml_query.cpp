@@ -13,15 +13,20 @@ constexpr uint64_t kUsualLimit = 10'000;  // results beyond the page are counted
 
 // XML has no way to write control characters, or bytes that are not UTF-8.
 std::string element(std::string_view name, std::string_view value) {
+  const bool is_ascii = std::ranges::all_of(value, [](uint8_t byte) { return byte < 0x80; });
+  const std::string mended = is_ascii ? "" : Json::parse(to_text(Json(value), -1)).get<std::string>();
   std::string text;
-  for (const char byte : Json::parse(to_text(Json(value), -1)).get<std::string>()) {
+  text.reserve((2 * name.size()) + value.size() + sizeof "<></>");
+  ((text += '<') += name) += '>';
+  for (const char byte : is_ascii ? value : mended) {
     if (byte == '<' || byte == '>' || byte == '&') {
       text += fmt::format("&#{};", static_cast<int>(byte));
     } else {
       text += static_cast<uint8_t>(byte) < ' ' ? ' ' : byte;
     }
   }
-  return fmt::format("<{0}>{1}</{0}>", name, text);
+  ((text += "</") += name) += '>';
+  return text;
 }
 
 std::string element(std::string_view name, uint64_t value) { return element(name, std::to_string(value)); }
