@@ -22,21 +22,20 @@ void PrefixTracker::keep_until(uint64_t ordinal) {
   }
 }
 
-Nearest PrefixTracker::nearest_to(std::string_view key, Ordinals held) {
-  Nearest nearest;
-  if (seeker_.only_adds() && last_[0].base_ordinal == held.begin - 1 &&
-      last_[1].base_ordinal == held.begin - 2) {
-    seeker_.add_neighbours(key, nearest);
-    return nearest;
-  }
-  if (nearest.add(key, text_of({held.end}))) nearest.add(key, text_of({held.end + 1}));
-  if (nearest.add(key, text_of(last_[0]))) nearest.add(key, text_of(last_[1]));
-  return nearest;
-}
-
 void PrefixTracker::change(std::string_view key, Ordinals held, uint64_t count) {
   keep_until(held.begin);
-  const auto [lcp, length, second_lcp] = nearest_to(key, held);
+  const auto lcp_and_length = [&](const Known& other) {
+    const std::string_view text = text_of(other);
+    return std::pair(common_prefix(key, text), text.size());
+  };
+  const auto above = lcp_and_length({held.end});
+  const auto below = lcp_and_length(last_[0]);
+  const auto [lcp, length] = std::max(below, above);
+  size_t second_lcp = std::min(below.first, above.first);
+  if (second_lcp < lcp) {
+    const auto beyond = below.first == lcp ? lcp_and_length(last_[1]) : lcp_and_length({held.end + 1});
+    second_lcp = std::max(second_lcp, beyond.first);
+  }
   const size_t lengthened =
       distinguishing_prefix(length, 1, lcp) - distinguishing_prefix(length, 1, second_lcp);
   const auto share = [&](uint64_t repeats) {

@@ -15,7 +15,7 @@ class PrefixTracker {
   PrefixTracker(const Segment& base, SegmentSeeker& seeker, uint64_t sum)
       : base_(base), seeker_(seeker), sum_(sum) {}
 
-  // The base has the key at `held`, as the seeker has just found, and the result has it `count` times.
+  // The base has the key at `held`, and the result has it `count` times.
   void change(std::string_view key, Ordinals held, uint64_t count);
   uint64_t sum() const { return sum_; }
   // After the last change.
@@ -29,7 +29,6 @@ class PrefixTracker {
   };
 
   std::string_view text_of(const Known& key);
-  Nearest nearest_to(std::string_view key, Ordinals held);
   void append(std::optional<uint64_t> base_ordinal, std::string_view text);
   void keep_until(uint64_t ordinal);
 

@@ -207,7 +207,7 @@ KeyCounts some_of(const std::vector<std::string>& keys, size_t most, std::mt1993
 }
 
 TEST(RangeUpdate, SeekingWritesTheVeryFileThatScanningDoes) {
-  for (uint64_t seed = 0; seed < 40; ++seed) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const auto pool = awkward_keys(seed, 4 << (seed % 10));
@@ -232,7 +232,6 @@ TEST(RangeUpdate, SeekingWritesTheVeryFileThatScanningDoes) {
                           .removals = input.empty() || random() % 2 == 0 ? &removals : nullptr,
                           .part_bytes = uint64_t{1} << (random() % 18),
                           .keys_per_seek = UINT64_MAX};
-      if (seed >= 30) night.removals = nullptr;  // so that layers which only add pile up
       nights.run(night);
       const std::string scanned = read_file(nights.path(number + 1));
       nights.roll_back();

@@ -4,16 +4,15 @@ namespace prefixsort {
 
 SegmentSeeker::SegmentSeeker(const Segment& segment)
     : removes_keys_(segment.removes_keys()),
-      own_keys_(segment.top().keys()),
+
       edits_(segment.top(), &segment.edit_index()) {
   if (segment.top().is_indexed()) own_ = std::make_unique<LayerSeeker>(segment.top());
   if (!own_) old_.emplace(segment.top());
   if (segment.parent() != nullptr) parent_ = std::make_unique<SegmentSeeker>(*segment.parent());
-  if (parent_ && !parent_->only_adds_) only_adds_ = false;
 }
 
 Ordinals SegmentSeeker::ordinals_of(std::string_view key) {
-  const auto [begin, end] = own_place_ = own_->ordinals_of(key);
+  const auto [begin, end] = own_->ordinals_of(key);
   if (!parent_) return {begin, end};
   const auto kept_below = [&](uint64_t ordinal) {
     if (!removes_keys_) return ordinal;
@@ -23,16 +22,6 @@ Ordinals SegmentSeeker::ordinals_of(std::string_view key) {
   };
   const Ordinals below = parent_->ordinals_of(key);
   return {begin + kept_below(below.begin), end + kept_below(below.end)};
-}
-
-void SegmentSeeker::add_neighbours(std::string_view key, Nearest& nearest) {
-  if (parent_) parent_->add_neighbours(key, nearest);
-  // An ordinal below 0 wraps.
-  const auto add = [&](uint64_t ordinal) {
-    return ordinal < own_keys_ && nearest.add(key, own_->key_at(ordinal));
-  };
-  if (add(own_place_.end)) add(own_place_.end + 1);
-  if (add(own_place_.begin - 1)) add(own_place_.begin - 2);
 }
 
 SegmentSeeker::Shares SegmentSeeker::shares_at(uint64_t ordinal) {
