@@ -4,6 +4,7 @@ from . import (
     appended,
     audited,
     backed_up,
+    clerks,
     counted,
     crawled,
     crowded,
@@ -54,4 +55,6 @@ SCENARIOS |= modelled.CASES | appended.CASES | leased.CASES | overlapped.CASES
 CLUSTERS |= modelled.CLUSTERS | leased.CLUSTERS
 SCENARIOS |= tiered.CASES | backed_up.CASES | crawled.CASES | differed.CASES
 CLUSTERS |= tiered.CLUSTERS | backed_up.CLUSTERS | crawled.CLUSTERS
+SCENARIOS |= clerks.CASES
+CLUSTERS |= clerks.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

@@ -1,0 +1,126 @@
+"""An exact model of tables that have one writer, and of what each kind of read must give."""
+
+import bisect
+import hashlib
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from .inputs import as_text
+
+Keys = list[bytes]
+
+
+class Hiding(NamedTuple):
+    prefixes: tuple[bytes, ...] = ()
+    keys: frozenset[bytes] = frozenset()
+
+
+class Version(NamedTuple):
+    keys: Keys  # as stored, in order
+    posts: frozenset[str] = frozenset()  # the appends since the last `submit` or `restore`
+    replaced: int = 0
+    is_append: bool = False
+
+
+@dataclass(frozen=True)
+class Ledger:
+    """What a name stands for. Takedowns outlast the table, and versions that are no longer kept stay here."""
+
+    versions: dict[int, Version] = field(default_factory=dict)
+    current: int = 0
+    takedowns: dict[int, Hiding] = field(default_factory=dict)
+    members: tuple[str, ...] = ()  # of a view
+
+    @property
+    def now(self) -> Version:
+        return self.versions.get(self.current, Version([]))
+
+
+Books = dict[str, Ledger]
+
+
+def without(keys: Keys, hidings: Iterable[Hiding]) -> Keys:
+    for prefixes, whole in hidings:
+        keys = [key for key in keys if not key.startswith(prefixes) and key not in whole]
+    return keys
+
+
+def shown(books: Books, name: str, start: bytes = b"", end: bytes = b"\xff") -> Keys | None:
+    """None if there is no such table or version."""
+    table, _, number = name.partition("@")
+    ledger = books[table]
+    if ledger.members:
+        most: Counter[bytes] = Counter()
+        for member in ledger.members:
+            if (keys := shown(books, member, start, end)) is None:
+                return None
+            most |= Counter(keys)
+        return without(sorted(most.elements()), hidings_of(books, table, *ledger.members))
+    if (version := ledger.versions.get(int(number or ledger.current))) is None:
+        return None
+    keys = version.keys[bisect.bisect_left(version.keys, start) : bisect.bisect_left(version.keys, end)]
+    return without(keys, hidings_of(books, table))
+
+
+def hidings_of(books: Books, *names: str) -> list[Hiding]:
+    return [hiding for name in names for hiding in books[name.partition("@")[0]].takedowns.values()]
+
+
+def difference(books: Books, before: str, after: str) -> Keys | None:
+    old, new = shown(books, before), shown(books, after)
+    if old is None or new is None:
+        return None
+    copies = Counter(new)
+    copies.subtract(old)
+    changed = without(sorted(key for key in copies if copies[key]), hidings_of(books, before, after))
+    return [(b"+\t" if copies[key] > 0 else b"-\t") + key for key in changed for _ in range(abs(copies[key]))]
+
+
+class Entry(NamedTuple):
+    """A change, which took effect between these times."""
+
+    start: float
+    end: float
+    books: Books
+    what: str
+
+
+class Read(NamedTuple):
+    start: float
+    end: float
+    what: str
+    due: Callable[[Books], Keys | None]
+    size: int
+    digest: bytes | None  # none if it found no table or version
+    is_whole: bool = True
+
+    def fits(self, books: Books) -> bool:
+        keys = self.due(books)
+        if keys is None or self.digest is None:
+            return keys is None and self.digest is None
+        return digest_of(as_text(keys)[: None if self.is_whole else self.size]) == self.digest
+
+
+def digest_of(text: bytes) -> bytes:
+    return hashlib.sha1(text).digest()
+
+
+def find_unexplained(entries: list[Entry], reads: list[Read]) -> str:
+    """Gives each read the earliest change that explains it, given all that ended before it began."""
+    ends = sorted((entry.end, number) for number, entry in enumerate(entries))
+    least = 0
+    for read in sorted(reads, key=lambda one: one.start):
+        while ends and ends[0][0] < read.start:
+            least = max(least, ends.pop(0)[1])
+        possible = range(least, bisect.bisect_right(entries, read.end, key=lambda entry: entry.start))
+        number = next((at for at in possible if read.fits(entries[at].books)), None)
+        if number is None:
+            said = "nothing" if read.digest is None else f"{read.size} bytes"
+            stale = [entry.what for entry in entries[:least] if read.fits(entry.books)][-1:]
+            changes = [entries[at].what for at in possible]
+            return f"{read.what} gave {said} from {read.start} to {read.end}, in {changes}; it fits {stale}"
+        if number > least:
+            bisect.insort(ends, (read.end, number))
+    return ""
