@@ -76,7 +76,9 @@ class Client:
     @staticmethod
     def _learn_job(arguments: list[str], text: str) -> Event:
         found = re.search(r"(?:^|job |job status )([0-9a-f]{12})\b", text)
-        learnt: Event = {"job": found and found[1]}
+        # An upload gives way to an earlier job that has taken its request id meanwhile, and then names that.
+        announced = re.findall(r"^job ([0-9a-f]{12})$", text, re.MULTILINE)
+        learnt: Event = {"job": announced[-1] if len(announced) > 1 else found and found[1]}
         if "--report" in arguments:
             report = Path(arguments[arguments.index("--report") + 1])
             if report.exists() and report.read_text().endswith("}\n"):
