@@ -114,24 +114,24 @@ class Clerk:
         self.kept[table] = [one["version"] for one in listing["versions"]]
         return listing
 
-    def commit(self, table: str, end: float, keys: Keys, posts: frozenset[str], is_append: bool) -> None:
+    def commit(self, table: str, end: float, version: Version) -> None:
         ledger = self.books[table]
         number = max(ledger.versions, default=0) + 1
-        replaced = ledger.now.replaced if is_append and ledger.now.is_append else ledger.current
-        versions = ledger.versions | {number: Version(sorted(keys), posts, replaced, is_append)}
+        replaced = ledger.now.replaced if version.is_append and ledger.now.is_append else ledger.current
+        versions = ledger.versions | {number: version._replace(keys=sorted(version.keys), replaced=replaced)}
         self.enter(table, end, replace(ledger, versions=versions, current=number))
 
     def commit_post(self, table: str, end: float, name: str, lines: Keys) -> None:
         now = self.books[table].now
-        self.commit(table, end, now.keys + lines, now.posts | {name}, True)
+        self.commit(table, end, Version(now.keys + lines, now.posts | {name}, is_append=True))
         self.posts[table].append((name, lines, self.start))
 
-    def commit_repeats(self, table: str, keys: Keys, posts: frozenset[str], is_append: bool) -> None:
+    def commit_repeats(self, table: str, version: Version) -> None:
         """A request without an id makes a version each time that it gets through."""
         end, current = self.now(), self.listing(table)["current"]
         while self.books[table].current != current and max(self.books[table].versions, default=0) < current:
-            self.commit(table, end, keys, posts, is_append)
-        expect(self.books[table].now.keys == sorted(keys), f"{self.what} made no version")
+            self.commit(table, end, version)
+        expect(self.books[table].now.keys == sorted(version.keys), f"{self.what} made no version")
 
     def options(self) -> list[object]:
         return ["--keep", self.dice.choice((1, 2, 4, 6)), "--mirror", self.dice.choice(MIRROR_MODES)]
@@ -171,13 +171,13 @@ class Clerk:
         now, lines = self.books[table].now, self.fresh(20) + 2 * self.some_of(table, 5)
         answer = self.post(f"/outback/{table}", lines, self.append_token)
         expect(answer.status == 200, f"a post of captures got {answer}")
-        self.commit_repeats(table, [*{*now.keys, *lines}], now.posts | {self.what}, True)
+        self.commit_repeats(table, Version([*{*now.keys, *lines}], now.posts | {self.what}, is_append=True))
 
     def delete_captures(self, table: str) -> None:
         now, lines = self.books[table].now, self.some_of(table, 40)
         answer = self.post(f"/outback/{table}/delete", lines, "")
         expect(answer.status == 200, f"a deletion got {answer}")
-        self.commit_repeats(table, without(now.keys, [Hiding((), frozenset(lines))]), now.posts, False)
+        self.commit_repeats(table, Version(without(now.keys, [Hiding((), frozenset(lines))]), now.posts))
 
     def merge(self, table: str) -> None:
         now, lines, words = self.books[table].now, self.new_lines(table), self.options()
@@ -190,7 +190,7 @@ class Clerk:
             gone = Hiding((host_prefix(self.dice.randrange(HOSTS)).encode(),))
             words += ["--remove-prefix", gone.prefixes[0].decode()]
         expect(self.job("merge", table, "--allow-empty", *words, text=as_text(lines)), "a merge was refused")
-        self.commit(table, self.now(), without(now.keys + lines, [gone]), now.posts, False)
+        self.commit(table, self.now(), Version(without(now.keys + lines, [gone]), now.posts))
 
     def guarded(self, table: str, change: Callable[[list[str]], Callable[[float], None] | None]) -> None:
         """`change` gives what enters it, or None if it was refused. A rival append must outlive it."""
@@ -241,8 +241,9 @@ class Clerk:
             is_done = source is local and self.job(*words, *local, may_fail=True)
             if not is_done and not self.job(*words, *(shared if source is local else source)):
                 return None
-            keys = without([*itertools.chain(*files.values())], self.books[table].takedowns.values())
-            return lambda end: self.commit(table, end, keys, frozenset(), False)
+            takedowns = self.books[table].takedowns
+            keys = without([*itertools.chain(*files.values())], takedowns.values())
+            return lambda end: self.commit(table, end, Version(keys, applied=frozenset(takedowns)))
 
         self.guarded(table, change)
 
@@ -315,7 +316,7 @@ class Clerk:
             is_done = self.job(*words, *guard)
             hidings, due = self.learn_takedowns(table, self.now()), own | set(self.hidden_in_backup[source])
             expect(hidings == due if is_done else own <= hidings <= due, "a restore left other takedowns")
-            return (lambda end: self.commit(table, end, keys, frozenset(), False)) if is_done else None
+            return (lambda end: self.commit(table, end, Version(keys))) if is_done else None
 
         self.guarded(table, change)
 

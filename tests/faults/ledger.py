@@ -22,6 +22,7 @@ class Version(NamedTuple):
     posts: frozenset[str] = frozenset()  # the appends since the last `submit` or `restore`
     replaced: int = 0
     is_append: bool = False
+    applied: frozenset[int] = frozenset()  # takedowns whose keys it left out, and so need not hide
 
 
 @dataclass(frozen=True)
@@ -65,7 +66,13 @@ def shown(books: Books, name: str, start: bytes = b"", end: bytes = b"\xff") -> 
 
 
 def hidings_of(books: Books, *names: str) -> list[Hiding]:
-    return [hiding for name in names for hiding in books[name.partition("@")[0]].takedowns.values()]
+    return [hiding for name in names for hiding in books[name].takedowns.values()]
+
+
+def hidden_by(books: Books, name: str) -> list[Hiding]:
+    table, number = name.split("@")
+    applied = books[table].versions[int(number)].applied
+    return [hiding for takedown, hiding in books[table].takedowns.items() if takedown not in applied]
 
 
 def difference(books: Books, before: str, after: str) -> Keys | None:
@@ -74,7 +81,8 @@ def difference(books: Books, before: str, after: str) -> Keys | None:
         return None
     copies = Counter(new)
     copies.subtract(old)
-    changed = without(sorted(key for key in copies if copies[key]), hidings_of(books, before, after))
+    hidings = hidden_by(books, before) + hidden_by(books, after)
+    changed = without(sorted(key for key in copies if copies[key]), hidings)
     return [(b"+\t" if copies[key] > 0 else b"-\t") + key for key in changed for _ in range(abs(copies[key]))]
 
 

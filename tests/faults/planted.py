@@ -43,6 +43,9 @@ BUGS = {
     "job-keeps-taken-down-keys": ("leader/jobs/job_intake.cpp", {"!takedowns.empty())": "false)"}),
     "lifted-keys-stay-out": ("leader/planning/base_files.cpp", {"return !std::": "return false && !std::"}),
     "any-request-is-the-same": ("leader/jobs/job_history.cpp", {"!why.empty())": "false)"}),
+    "cached-view-is-stale": ("client/view_cache.cpp", {"host_.is_current(table->stamp)": "table->value"}),
+    "diff-shows-hidden-keys": ("client/table_changes.cpp", {".matches(change.key)": ".matches({})"}),
+    "guard-only-on-arrival": ("leader/jobs/job_run.cpp", {"check_table(context_.records, spec);": ""}),
 }  # fmt: skip
 # For those that the seeds' usual keys do not reach.
 CASES = {
@@ -56,6 +59,9 @@ CASES = {
     "jobs-overtake": "versions_in_order",
     "rollback-acts-twice": "versions_rollback",
     "mirrored-version-goes": "versions_two_machines_lost_keep_1",
+    "cached-view-is-stale": "clerks_04",
+    "diff-shows-hidden-keys": "clerks_04",
+    "guard-only-on-arrival": "clerks_4",
 }
 
 
