@@ -18,7 +18,7 @@ Only the chosen ones were built. The others fell by reasoning.
 | The last version is gone | Keep it pinned | A backup that stops would hold disk for ever |
 | | **Compare with the chain** | It reads more, and writes the same |
 | How are chains bounded? | Tiers, as [in the cluster](tiers-of-deltas.md) | Each key is written about four times, which breaks a budget of 3% for a night of 1% |
-| | **Start anew after 64 to 128 pieces,** by the chain's random id | About 1% of the spans a night |
+| | **Start anew after 56 to 112 pieces,** by the chain's random id, [in turns](#taking-turns) | About 1% of the spans a night |
 | Rivals and `--keep` | A lock with a lease | A paused writer outlives it, and two clusters share no clock |
 | | **Numbered indexes, each written once** | Files bear their backup's number, so clearing never reaches a later one's. See `src/backup/index.h` |
 | How is it restored? | `submit` of the files | A sort and an exchange |
@@ -57,3 +57,44 @@ A second site fetches only the changes, but decodes each of its ranges to apply 
 ## What the fault cases found
 
 A restore's plan was stored in one write and its job in the next. If the leader died between them, the client's repeat made every new leader write the plan again, and stop on an assertion (`backup_4603`, `backup_4607`).
+
+## A tester's try
+
+A model that did not write the code found these. Each has a test that failed before.
+
+| Found | Now |
+|---|---|
+| The real server stalled, and two machines of five had an old mount. `restore` took their older backup, and served a key that had been taken down | Machines that find backups must outnumber those that give no answer. If all have the old mount, nothing can tell, so the backup's date is printed |
+| A backup was confirmed on top of a file with a flipped bit. So was one that resumed over such a file | See below |
+| 1,000 keys that share 900 KB could not be backed up: the starts of 164 spans made a message of 147 MB | A list of spans leaves out what each start shares with the one before |
+| A restore that `--max-shrink` refused had added its takedowns | That guard is checked first too |
+
+These held: a hung mount on the leader (it costs each command about 25 s), files of 64 MiB, one byte more and 210 MB on MinIO, and 578 MiB made with 2 GiB a node and restored with 64 MiB (peak 25 MiB; 59 MiB with the keys above).
+A chain takes 110 KiB of memory a piece, measured with 192 pieces of URLs.
+
+### Damage below a new backup
+
+Only the chosen rule was built.
+
+| Rule | Reads a night | Misses |
+|---|---|---|
+| The sum of a chain's sizes, as at first | A listing | All that keeps the size, and a missing piece beside a stray one |
+| Read everything | The whole backup | Nothing, but a night no longer costs what changed |
+| Read a share in turn | That share | An overwritten file, for a whole round |
+| Read what is newer than the last index | A listing | What was written during the last backup, and rot |
+| **Record each file's ETag, or its size and times; read a chain if those differ, and once in 30 backups** | A listing, and 3% | Rot that the store does not notice, for up to 30 backups |
+
+It costs one more HEAD for each piece that is written. A place that was copied to another disk is read whole once.
+
+### Taking turns
+
+At first a chain started anew as soon as it passed its own limit, of 64 to 128 pieces. In those nights that is 1.6% of the table on average, on top of the changes, and far more when several spans coincide.
+Now worn chains wait for their turn, 1% of the table a night or one span, unless they are half again past the limit. The limit fell to 56 to 112, so that two of the longest chains still fit the least `--memory`.
+
+| 144 MiB of random keys in 51 spans, appends of 1%, nights 64 to 135 | Most that a night added, of the backup's size |
+|---|---|
+| At once | 7.8% |
+| In turns, with the old limit | 3.0% |
+
+Those are single runs, and one span was 2.4% there. A table of under 100 ranges still passes 3% on such nights. `span_plan_test.cpp` plays a year with 1,000 spans.
+The first try counted the allowance in stored bytes. Old chains have more of those for their keys, so too few got a turn, and 14 of 1,000 fell due in one night.

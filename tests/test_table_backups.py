@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import threading
 from collections import Counter
@@ -18,6 +19,15 @@ on_s3 = pytest.mark.parametrize("kind", ["s3"])
 
 def as_text(keys):
     return b"".join(key + b"\n" for key in keys)
+
+
+def flipped(data):
+    middle = len(data) // 2
+    return data[:middle] + bytes([data[middle] ^ 1]) + data[middle + 1 :]
+
+
+def hex_digits(dice, count):
+    return dice.randbytes(count // 2).hex().encode()
 
 
 @pytest.fixture(scope="module")
@@ -71,6 +81,16 @@ class Story:
             return {key.split("/", 2)[2]: minio.get(key) for key in minio.keys(f"out/{self.name}/")}
         paths = [path for path in self.folder.rglob("*") if path.is_file()]
         return {str(path.relative_to(self.folder)): path.read_bytes() for path in paths}
+
+    def pieces(self, number):
+        """The names of those that this backup wrote."""
+        return sorted(name for name in self.files() if re.fullmatch(rf"files/(?!0+-)\w+-{number}-\w+", name))
+
+    def put(self, name, data):
+        if self.on_s3:
+            self.proxy.minio.put(f"out/{self.name}/{name}", data)
+        else:
+            (self.folder / name).write_bytes(data)
 
     def back_up(self, *options):
         """Returns the bytes of the new files."""
@@ -196,6 +216,10 @@ def test_a_restore_that_a_guard_refuses_changes_nothing(story):
     story.back_up()
     story.second.run("append", story.name, stdin=b"zz\n")
     assert "--discard-appended" in story.refusal("restore", story.name, story.place)
+    story.second.run("append", "larger", stdin=story.text() + b"zz\n" * 5000)
+    words = ["restore", "larger", story.place, "--discard-appended", "--max-shrink", 1]
+    assert "would shrink" in story.refusal(*words)
+    assert story.second.json("takedown", "list", "larger", "--json")["takedowns"] == []
     assert "no such backup" in story.refusal("restore", story.name, story.place, "--version", 9)
     assert "has no backup" in story.refusal("restore", story.name, f"{story.place}-absent")
     assert "input roots" in story.refusal("restore", story.name, story.first.inputs)
@@ -226,9 +250,59 @@ def test_damage_to_any_kind_of_file_fails_a_restore_by_name(story, harm):
 
     path = story.folder / pieces["1"]
     path.write_bytes(bytes(path.stat().st_size)) if harm == "flip" else path.unlink()
-    story.back_up(*["--verify"] * (harm == "flip"))
+    story.back_up()
     assert "warning" in story.said
     assert story.restore() == story.text()
+
+
+@pytest.mark.parametrize(
+    "kind, harm", [("s3", "flip"), ("folder", "flip"), ("folder", "cut"), ("folder", "lengthen")]
+)
+def test_a_backup_builds_on_no_file_that_was_altered(story, harm):
+    whole = story.back_up()
+    for number in (1, 4):  # a first piece, and then one of changes
+        story.night()
+        story.back_up()
+        name = story.pieces(number)[0]
+        data = story.files()[name]
+        story.put(name, {"flip": flipped(data), "cut": data[:-1], "lengthen": data + b"x"}[harm])
+        assert story.back_up() < whole / 4
+        assert "warning" in story.said and name.split("-")[0] in story.said
+        assert story.restore("--from-scratch") == story.text()
+
+
+@on_s3
+@pytest.mark.parametrize("harm", ["rots", "is unreadable"])
+def test_damage_that_the_store_does_not_show_is_mended_within_a_round(story, harm):
+    story.back_up()
+    pieces, reads, said = story.pieces(1), Counter[str](), []
+
+    def spoil(request):
+        name = request.path.split("/", 4)[-1]
+        reads[name] += request.command == "GET"
+        if request.command == "GET" and name == pieces[0]:
+            status, headers, data = request.forward()
+            return (status, headers, flipped(data)) if harm == "rots" else (403, {}, b"")
+        return None
+
+    story.proxy.meddle = spoil
+    for _ in range(30):
+        said.append(story.first.run("backup", story.name, story.place).stderr)
+    assert sum(b"warning" in one for one in said) == 1
+    assert all(reads[name] for name in pieces) and sum(reads[name] for name in pieces) < 2 * len(pieces)
+    assert story.restore() == story.text()
+
+
+def test_long_starts_of_ranges_are_stored_once(story):
+    story.keys = Counter(b"x" * 100_000 + hex_digits(story.dice, 20_000) for _ in range(200))
+    story.submit("--from-scratch")
+    for _ in range(2):
+        story.back_up()
+        assert story.restore() == story.text()
+        story.keys[key := b"x" * 100_000 + hex_digits(story.dice, 10)] += 1
+        story.first.run("merge", story.name, stdin=key)
+    assert len(story.pieces(1)) > 3
+    assert sum(len(data) > 200_000 for name, data in story.files().items() if "0" * 16 + "-2-" in name) == 0
 
 
 @both_kinds
@@ -326,6 +400,18 @@ def test_a_backup_that_was_killed_is_unseen_and_the_same_command_finishes_it(sto
     story.proxy.reset()
     story.back_up()
     assert receipts() and not set(receipts()) & set(finished)
+    assert story.restore() == story.text()
+
+
+@on_s3
+def test_a_resumed_backup_takes_over_no_damaged_file(story):
+    story.proxy.meddle = lambda request: (403, {}, b"") if request.path.endswith("/index-1") else None
+    story.refusal("backup", story.name, story.place, on=story.first)
+    story.proxy.reset()
+    files = story.files()
+    for name in [story.pieces(1)[0], *(name for name in files if re.fullmatch(r"files/0+-1-\w+", name))]:
+        story.put(name, flipped(files[name]) if files[name] else b"x")
+    story.back_up()
     assert story.restore() == story.text()
 
 

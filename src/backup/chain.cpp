@@ -70,15 +70,15 @@ const KeyFile* Chain::fetch(const IsHeld& is_held) {
   pb::BackupPiece head;
   *head.mutable_parent() = span_.top();
   head.set_parent_segments(span_.segments());
-  while (!is_held(head.parent(), head.parent_segments())) {
-    const auto file = std::make_shared<File>(File::temporary(place_.scratch()));
-    uint64_t bytes = 0;
+  const auto file = std::make_shared<File>(File::temporary(place_.scratch()));
+  for (uint64_t bytes = 0; !is_held(head.parent(), head.parent_segments());) {
+    const uint64_t begin = bytes;
     place_.read(head.parent(), [&](std::string_view chunk) {
       file->write_at(std::exchange(bytes, bytes + chunk.size()), chunk);
     });
     auto whole = std::make_unique<Spliced>(place_.path() + BackupPlace::name_of(head.parent()));
-    const size_t start = 1 + static_cast<uint8_t>(file->read_at(0, 1)[0]);
-    head = parse<pb::BackupPiece>(file->read_at(1, start - 1));
+    const uint64_t start = begin + 1 + static_cast<uint8_t>(file->read_at(begin, 1)[0]);
+    head = parse<pb::BackupPiece>(file->read_at(begin + 1, start - begin - 1));
     const auto model = model_of(place_, span_);
     whole->add(file, start, start + head.model_offset());
     whole->add(model->stored(), model);
@@ -139,6 +139,7 @@ void add_piece(const BackupPlace& place, uint64_t number, const KeyFile& keys, p
       BackupPlace::describe(span.has_top() ? span.top().chain() : random_id() | 1, number, give);
   keys.check();  // between the two readings, so that they cannot agree on damage
   place.write(span.top(), give);
+  span.set_stamps(span.stamps() + place.look_up(BackupPlace::name_of(span.top())).stamp);
   span.set_stored_bytes(span.stored_bytes() + piece.size());
   span.set_cursor_bytes(span.cursor_bytes() + kCursorBytes + (3 * keys.index().head().longest_key_bytes));
 }

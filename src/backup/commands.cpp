@@ -9,6 +9,7 @@
 #include "client/status.h"
 #include "client/takedowns.h"
 #include "client/versions.h"
+#include "job/versions.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
@@ -47,11 +48,26 @@ struct Steps {
     }
     pb::BackupIndex index = newest.value_or(pb::BackupIndex());
     const uint64_t number = newest_backup(index).number();
-    if (error && (!newest || is_damage(*error))) throw Error(*error);
+    if (error && (is_damage(*error) || !are_most_witnesses(number > 0))) throw Error(*error);
     if (step.restores())
       work.admit_by({request(), [=](NodeId, const std::string& body) { return number_in(body) >= number; }},
                     {});
     return index;
+  }
+  // While the right server is away, only machines with an old mount answer. So those that find backups, if
+  // any do, must outnumber those that give no answer.
+  bool are_most_witnesses(bool has_backups) const {
+    const ClusterFile cluster = work.client().cluster();
+    const std::vector<Reply> replies = work.test_replies();
+    std::set<std::string> silent;
+    std::set<std::string> witnesses;
+    for (NodeId node = 0; node < replies.size(); ++node) {
+      if (replies[node].error && !cluster.nodes[node].drained) silent.insert(cluster.nodes[node].machine);
+      if (!replies[node].error && (!has_backups || number_in(replies[node].body) > 0))
+        witnesses.insert(cluster.nodes[node].machine);
+    }
+    for (const std::string& machine : witnesses) silent.erase(machine);
+    return witnesses.size() > silent.size();
   }
   static uint64_t number_in(const std::string& reply) {
     return newest_backup(parse<pb::BackupReply>(reply).index()).number();
@@ -81,6 +97,12 @@ struct HeldVersion {
   TableRanges ranges{table};
 };
 
+// From the start of the span before it in a list.
+void step_to(const pb::BackupSpan& span, std::string& from) {
+  from.resize(span.shared_bytes());
+  from += span.from();
+}
+
 // One try at the next backup.
 class Attempt {
  public:
@@ -107,8 +129,13 @@ class Attempt {
     const std::unique_ptr<HeldVersion> last = open_last_version();
     backup_.set_keep(list_versions(client_, name_).keep());
     *steps_.step.mutable_survey() = backup_;
-    pb::BackupSpans before = take(steps_.run()).spans();
-    if (options_.from_scratch) before.Clear();
+    pb::BackupReply survey = take(steps_.run());
+    if (options_.from_scratch) survey.Clear();
+    for (std::string from; pb::BackupSpan & span : *survey.mutable_spans()->mutable_spans()) {
+      step_to(span, from);
+      span.set_from(from);
+      span.clear_shared_bytes();
+    }
     backup_.set_number(backup_.number() + 1);
     backup_.set_id(random_id());
     backup_.set_unix_ms(unix_ms());
@@ -116,7 +143,7 @@ class Attempt {
     backup_.set_job(table.summary().job());
     *backup_.mutable_totals() = table.summary().totals();
     *backup_.mutable_layout() = table.layout();
-    write_spans(now.ranges, before, last.get());
+    write_spans(now.ranges, survey, last.get());
     const bool is_first = publish();
     steps_.work.run_one(unmark_);
     return is_first ? std::optional(BackedUp{backup_, warning_}) : std::nullopt;
@@ -125,7 +152,7 @@ class Attempt {
  private:
   // The one that was backed up last, if it is still kept, and whole.
   std::unique_ptr<HeldVersion> open_last_version() const try {
-    if (backup_.version() == 0 || options_.verify) return nullptr;
+    if (backup_.version() == 0) return nullptr;
     auto last = std::make_unique<HeldVersion>(client_, fmt::format("{}@{}", name_, backup_.version()));
     const pb::TableSummary& summary = last->table.summary();
     return summary.job() == backup_.job() && summary.ranges_unreadable() == 0 ? std::move(last) : nullptr;
@@ -140,18 +167,22 @@ class Attempt {
   }
 
   void add(const pb::BackupSpan& span) {
-    spans_[span.from()] = span;
+    (spans_[span.from()] = span).clear_from();
     totals_ += to_totals(span.totals());
     options_.progress(totals_.bytes, backup_.totals().bytes());
   }
 
-  void write_spans(const TableRanges& ranges, const pb::BackupSpans& before, const HeldVersion* last) {
-    const std::vector<PlannedSpan> plan = ranges.plan(before);
+  void write_spans(const TableRanges& ranges, const pb::BackupReply& survey, const HeldVersion* last) {
+    const std::vector<PlannedSpan> plan = ranges.plan(survey.spans());
+    const std::set<uint64_t> doubted(survey.doubted_chains().begin(), survey.doubted_chains().end());
+    // Any other chain is read, and compared with the table.
+    const auto is_trusted = [&](const pb::BackupSpan* span) {
+      return span != nullptr && !options_.verify && !doubted.contains(span->top().chain());
+    };
     std::map<uint64_t, NodeId> tasks;
     for (size_t at = 0; at < plan.size(); ++at) {
       const pb::TableView view = ranges.within(plan[at].bounds);
-      if (!options_.verify && plan[at].before != nullptr &&
-          plan[at].before->segments() == hash_of_segments(view)) {
+      if (is_trusted(plan[at].before) && plan[at].before->segments() == hash_of_segments(view)) {
         add(*plan[at].before);
       } else {
         tasks[at] =
@@ -166,7 +197,7 @@ class Attempt {
       *span.mutable_table() = ranges.within(plan[at].bounds);
       span.set_is_one_range(ranges.is_one_range(plan[at].bounds));
       if (plan[at].before != nullptr) *span.mutable_before() = *plan[at].before;
-      if (span.has_before() && last != nullptr)
+      if (is_trusted(plan[at].before) && last != nullptr)
         *span.mutable_table_before() = last->ranges.within(plan[at].bounds);
       return steps_.request();
     };
@@ -183,7 +214,9 @@ class Attempt {
     pb::BackupStep::Publish& publish = *steps_.step.mutable_publish();
     backup_.clear_added_bytes();
     backup_.clear_stored_bytes();
-    for (auto& [from, span] : spans_) {
+    for (std::string_view last; auto& [from, span] : spans_) {
+      span.set_shared_bytes(common_prefix(std::exchange(last, from), std::string_view(from)));
+      span.set_from(from.substr(span.shared_bytes()));
       if (span.top().number() == backup_.number())
         backup_.set_added_bytes(backup_.added_bytes() + span.top().bytes());
       backup_.set_stored_bytes(backup_.stored_bytes() + span.stored_bytes());
@@ -227,8 +260,9 @@ pb::Backup choose_backup(const pb::BackupIndex& index, const std::string& place,
 pb::Plan plan_restore(const pb::BackupSpans& spans) {
   pb::Plan plan;
   KeyList splitters;
-  for (const pb::BackupSpan& span : spans.spans()) {
-    if (!plan.weights().empty()) splitters.add(span.from(), 0);
+  for (std::string from; const pb::BackupSpan& span : spans.spans()) {
+    step_to(span, from);
+    if (!plan.weights().empty()) splitters.add(from, 0);
     const double share =
         static_cast<double>(span.front_coded_bytes() + 1) / static_cast<double>(span.text_bytes() + 1);
     const auto bytes = static_cast<uint64_t>(share * static_cast<double>(span.totals().bytes()));
@@ -239,6 +273,20 @@ pb::Plan plan_restore(const pb::BackupSpans& spans) {
   plan.set_uses_base(true);
   plan.set_backup_spans(spans.SerializeAsString());
   return plan;
+}
+
+uint64_t count_keys(ClusterClient& client, const std::string& table) try {
+  return HeldVersion::open(client, table).summary().totals().keys();
+} catch (const Error& error) {
+  if (error.fault() != Fault::kMissing) throw;
+  return 0;
+}
+
+void add_takedowns(ClusterClient& client, const std::string& table, const pb::TakedownList& list) try {
+  add_missing_takedowns(client, table, list);
+} catch (const Error& error) {
+  if (error.fault() != Fault::kBadInput) throw;
+  fail(error.fault(), "the backup's takedowns need a larger --memory on the nodes: {}", error.what());
 }
 
 }  // namespace
@@ -265,6 +313,7 @@ pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const Restor
   const pb::BackupIndex index = steps.find_newest();
   if (!index.backups().empty()) options.permit(index.table());
   pb::Backup& backup = *steps.step.mutable_read() = choose_backup(index, spec.input(), options);
+  options.announce(backup);
   *backup.mutable_takedowns() = newest_backup(index).takedowns();
   const pb::BackupReply contents = steps.run();
   Totals totals;
@@ -284,7 +333,10 @@ pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const Restor
   if (begin_load(client, submit.job(), spec) != submit.job()) return submit;
   const Pin pin(client, submit.job());
   try {
-    add_missing_takedowns(client, spec.table(), contents.takedowns());
+    if (!contents.takedowns().takedowns().empty()) {
+      check_shrinkage(spec, count_keys(client, spec.table()), totals.keys);
+      add_takedowns(client, spec.table(), contents.takedowns());
+    }
   } catch (const Error& error) {
     fail_load(client, submit.job(), error);
     throw;

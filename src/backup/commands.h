@@ -30,6 +30,7 @@ struct RestoreOptions {
   uint64_t number = 0;
   // Is called with the name of the table that was backed up, and may throw to refuse.
   std::function<void(const std::string&)> permit = [](auto&) {};
+  std::function<void(const pb::Backup&)> announce = [](auto&) {};  // the one that was chosen
 };
 
 // Adds the takedowns, and returns the job to submit. The spec's input is the place.

@@ -1,6 +1,7 @@
 #include "backup/index.h"
 
 #include <charconv>
+#include <map>
 #include <set>
 
 #include "protocol/rpc.h"
@@ -24,13 +25,47 @@ uint64_t number_in(const std::string& name) {
   return number;
 }
 
-uint64_t highest_number(const std::map<std::string, uint64_t>& names) {
+std::set<std::string> top_names(const BackupPlace& place) {
+  std::set<std::string> names;
+  place.list("", [&](const BackupPlace::Listed& one) { names.insert(one.name); });
+  return names;
+}
+
+uint64_t highest_number(const std::set<std::string>& names) {
   uint64_t highest = 0;
-  for (const auto& [name, bytes] : names) {
+  for (const std::string& name : names) {
     const uint64_t number = number_in(name);
     if (name == index_name(number) || name == index_name(number) + kCopy) highest = std::max(highest, number);
   }
   return highest;
+}
+
+void remove_if_damaged(const BackupPlace& place, const pb::BackupFile& file) try {
+  place.read(file);
+} catch (const Error& error) {
+  if (!is_damage(error)) throw;
+  place.remove(BackupPlace::name_of(file));
+}
+
+struct ListedChain {
+  uint64_t bytes = 0;
+  uint64_t stamps = 0;
+};
+
+// Up to that backup. Spans take the models that an earlier try at the next has left by their sizes alone, so
+// those are checked here, once.
+std::map<uint64_t, ListedChain> list_chains(const BackupPlace& place, uint64_t number) {
+  std::map<uint64_t, ListedChain> chains;
+  place.list(BackupPlace::kFiles, [&](const BackupPlace::Listed& one) {
+    std::optional<pb::BackupFile> file = BackupPlace::parse_name(one.name);
+    if (!file || one.name != BackupPlace::name_of(*file)) return;
+    file->set_bytes(one.bytes);
+    if (file->number() == number + 1 && file->chain() == 0) remove_if_damaged(place, *file);
+    if (file->number() > number) return;
+    chains[file->chain()].bytes += one.bytes;
+    chains[file->chain()].stamps += one.stamp;
+  });
+  return chains;
 }
 
 void clear_unneeded(const BackupPlace& place, const pb::BackupIndex& index) {
@@ -48,13 +83,13 @@ void clear_unneeded(const BackupPlace& place, const pb::BackupIndex& index) {
   }
   const uint64_t newest = newest_backup(index).number();
   std::vector<std::string> unneeded;
-  for (const auto& [name, bytes] : place.list(BackupPlace::kFiles)) {
-    const std::optional<pb::BackupFile> file = BackupPlace::parse_name(name);
-    if (!file || file->number() > newest || named.contains(name)) continue;
+  place.list(BackupPlace::kFiles, [&](const BackupPlace::Listed& one) {
+    const std::optional<pb::BackupFile> file = BackupPlace::parse_name(one.name);
+    if (!file || file->number() > newest || named.contains(one.name)) return;
     // What a dropped backup has added to a chain lies below the later pieces.
-    if (!chains.contains(file->chain()) || numbers.contains(file->number())) unneeded.push_back(name);
-  }
-  for (const auto& [name, bytes] : place.list("")) {
+    if (!chains.contains(file->chain()) || numbers.contains(file->number())) unneeded.push_back(one.name);
+  });
+  for (const std::string& name : top_names(place)) {
     if (number_in(name) != 0 && number_in(name) < newest) place.remove(name);
   }
   Crew().share(unneeded.size(), kDeletionsAtOnce, [&](size_t at) { place.remove(unneeded[at]); });
@@ -68,7 +103,7 @@ const pb::Backup& newest_backup(const pb::BackupIndex& index) {
 
 pb::BackupIndex read_backup_index(const BackupPlace& place) {
   for (;;) {
-    const auto names = place.list("");
+    const auto names = top_names(place);
     const uint64_t number = highest_number(names);
     if (number == 0) return {};
     const std::string name = index_name(number);
@@ -77,7 +112,7 @@ pb::BackupIndex read_backup_index(const BackupPlace& place) {
       return parse<pb::BackupIndex>(place.read_note(name));
     } catch (const Error& error) {
       if (!is_damage(error)) throw;
-      if (highest_number(place.list("")) == number)
+      if (highest_number(top_names(place)) == number)
         fail(error.fault(), "{0}; {1} and {1}{2} should be alike, so copy the sound one over the other",
              error.what(), name, kCopy);
     }
@@ -100,31 +135,31 @@ pb::BackupReply survey_backup(const BackupPlace& place, const pb::Backup& backup
   pb::BackupReply reply;
   if (backup.number() == 0) {
     // Old indexes are deleted by the starts of their names.
-    for (const auto& [name, bytes] : place.list("")) {
+    for (const std::string& name : top_names(place)) {
       if (!name.starts_with('.') && number_in(name) != 1 && name + '/' != BackupPlace::kFiles &&
           !name.empty() && name != "lost+found")
         fail(Fault::kBadInput, "{} has no backup, but has {}; name a new or empty place", place.path(), name);
     }
-    return reply;
   }
   try {
-    reply = read_backup(place, backup);
+    if (backup.number() != 0) reply = read_backup(place, backup);
   } catch (const Error& error) {
     if (!is_damage(error)) throw;
     reply.set_warning(error.what());
   }
   reply.clear_takedowns();
-  std::map<uint64_t, uint64_t> chain_bytes;
-  for (const auto& [name, bytes] : place.list(BackupPlace::kFiles)) {
-    const std::optional<pb::BackupFile> file = BackupPlace::parse_name(name);
-    if (file && file->number() <= backup.number() && name == BackupPlace::name_of(*file))
-      chain_bytes[file->chain()] += bytes;
-  }
+  std::map<uint64_t, ListedChain> chains = list_chains(place, backup.number());
   for (pb::BackupSpan& span : *reply.mutable_spans()->mutable_spans()) {
-    if (chain_bytes[span.top().chain()] >= span.stored_bytes()) continue;
-    reply.set_warning(fmt::format("one of the backup's files {}{}{:016x}-* is missing or cut short",
-                                  place.path(), BackupPlace::kFiles, span.top().chain()));
-    span.clear_top();
+    const uint64_t chain = span.top().chain();
+    const ListedChain& listed = chains[chain];
+    if (listed.bytes < span.stored_bytes()) {
+      reply.set_warning(fmt::format("one of the backup's files {}{}{:016x}-* is missing or cut short",
+                                    place.path(), BackupPlace::kFiles, chain));
+      span.clear_top();
+    } else if (listed.stamps != span.stamps() || (chain / 2 + backup.number()) % kBackupsPerRound == 0) {
+      reply.add_doubted_chains(chain);
+      span.set_stamps(listed.stamps);
+    }
   }
   return reply;
 }
@@ -140,7 +175,7 @@ pb::BackupReply publish_backup(const BackupPlace& place, const pb::BackupStep::P
     place.write(file, BackupPlace::give_text(bytes));
   };
   const std::string name = index_name(backup.number());
-  if (highest_number(place.list("")) + 1 == backup.number()) {
+  if (highest_number(top_names(place)) + 1 == backup.number()) {
     store(step.spans().SerializeAsString(), *backup.mutable_spans());
     store(step.takedowns().SerializeAsString(), *backup.mutable_takedowns());
     place.write_note_once(name, index.SerializeAsString());

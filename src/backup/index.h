@@ -16,7 +16,9 @@ pb::BackupIndex read_backup_index(const BackupPlace& place);
 
 // For a restore. It checks the models too, since a node that has one in memory does not fetch it.
 pb::BackupReply read_backup(const BackupPlace& place, const pb::Backup& backup);
-// For the next backup, which must not build on a file that is gone.
+// For the next backup, which must not build on a damaged file. A chain is in doubt if any of its files has
+// been written since, and once in each round, for rot that the store does not notice.
+constexpr uint64_t kBackupsPerRound = 30;
 pb::BackupReply survey_backup(const BackupPlace& place, const pb::Backup& backup);
 // Then deletes what is no longer needed. It may be repeated.
 pb::BackupReply publish_backup(const BackupPlace& place, const pb::BackupStep::Publish& step);

@@ -1,5 +1,6 @@
 #include "backup/place.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -22,6 +23,10 @@ std::string sealed(std::string_view bytes) {
   return fmt::format("PSBACK01{:016x}{}", checksum(bytes), bytes);
 }
 
+BackupPlace::Listed listed(const std::string& name, uint64_t bytes, std::string_view version) {
+  return {name, bytes, checksum(fmt::format("{} {} {}", name, bytes, version))};
+}
+
 }  // namespace
 
 bool is_damage(const std::exception& error) {
@@ -34,25 +39,32 @@ BackupPlace::BackupPlace(const std::string& path, Options options) : options_(st
   if (!options_.roots.root_of(path_) || !options_.roots.root_of(path_ + kFiles)) options_.roots.refuse(path);
 }
 
-std::map<std::string, uint64_t> BackupPlace::list(const std::string& folder) const {
-  std::map<std::string, uint64_t> sizes;
+void BackupPlace::list(const std::string& folder, const std::function<void(const Listed&)>& take) const {
   if (is_s3_url(path_)) {
     list_objects(S3Url::parse_folder(path_ + folder), {.recursive = false}, [&](const S3Page& page) {
       for (const S3Object& object : page.objects)
-        sizes[object.url.text().substr(path_.size())] = object.bytes;
+        take(listed(object.url.text().substr(path_.size()), object.bytes, object.etag));
       return true;
     });
-    return sizes;
+    return;
   }
   const DiskCall call(options_.storage);
-  if (!fs::exists(path_ + folder)) return sizes;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path_ + folder)) {
-    const DiskCall step(options_.storage);
-    std::error_code gone;
-    const uint64_t bytes = entry.file_size(gone);
-    sizes[folder + entry.path().filename().string()] = gone ? 0 : bytes;
+  if (!fs::exists(path_ + folder)) return;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ + folder))
+    take(look_up(folder + entry.path().filename().string()));
+}
+
+BackupPlace::Listed BackupPlace::look_up(const std::string& name) const {
+  if (is_s3_url(path_)) {
+    const std::optional<S3Object> object = find_object(S3Url::parse(path_ + name));
+    return object ? listed(name, object->bytes, object->etag) : Listed{name};
   }
-  return sizes;
+  const DiskCall call(options_.storage);
+  struct stat status{};
+  if (::stat((path_ + name).c_str(), &status) != 0) return {name};
+  return listed(name, status.st_size,
+                fmt::format("{} {} {} {}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                            status.st_ctim.tv_sec, status.st_ctim.tv_nsec));
 }
 
 void BackupPlace::remove(const std::string& name) const {
@@ -164,14 +176,6 @@ BackupPlace::Give BackupPlace::give_text(std::string_view bytes) {
   return [bytes](const Take& take) {
     for (size_t at = 0; at < bytes.size(); at += kChunkBytes) take(bytes.substr(at, kChunkBytes));
   };
-}
-
-bool BackupPlace::has(const pb::BackupFile& file) const {
-  const std::string path = path_ + name_of(file);
-  if (is_s3_url(path)) return find_object(S3Url::parse(path)).value_or(S3Object()).bytes == file.bytes();
-  const DiskCall call(options_.storage);
-  std::error_code absent;
-  return fs::file_size(path, absent) == file.bytes();
 }
 
 namespace {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "base/disk_call.h"
 #include "input/roots.h"
@@ -31,8 +30,15 @@ class BackupPlace {
   const Path& scratch() const { return options_.scratch; }
   void check() const { options_.check(); }
 
-  // The names and sizes in the place itself, for "", or in kFiles.
-  std::map<std::string, uint64_t> list(const std::string& folder) const;
+  // A *stamp* is a hash of what the store says of a file, so it changes whenever the file is written.
+  struct Listed {
+    std::string name;
+    uint64_t bytes = 0;
+    uint64_t stamp = 0;
+  };
+  // Of the place itself, for "", or of kFiles, which may have more names than fit in memory.
+  void list(const std::string& folder, const std::function<void(const Listed&)>& take) const;
+  Listed look_up(const std::string& name) const;  // all 0 if it is absent
   void remove(const std::string& name) const;
 
   // A *note* is a small file that has its own checksum.
@@ -47,7 +53,7 @@ class BackupPlace {
   static std::optional<pb::BackupFile> parse_name(const std::string& name);
   static pb::BackupFile describe(uint64_t chain, uint64_t number, const Give& give);
   static Give give_text(std::string_view bytes);
-  bool has(const pb::BackupFile& file) const;
+  bool has(const pb::BackupFile& file) const { return look_up(name_of(file)).bytes == file.bytes(); }
   void write(const pb::BackupFile& file, const Give& give) const;
   // Damage throws only after the last chunk.
   void read(const pb::BackupFile& file, const Take& take) const;

@@ -6,9 +6,21 @@
 namespace prefixsort {
 namespace {
 
-bool exceeds(const pb::BackupSpan& span, uint64_t amount, uint64_t least_limit) {
+// The amount, as a share of the chain's own limit.
+double share_of_limit(const pb::BackupSpan& span, uint64_t amount, uint64_t least_limit) {
   constexpr uint64_t kSteps = 1021;
-  return amount > least_limit + (least_limit * (span.top().chain() % kSteps) / kSteps);
+  const uint64_t limit = least_limit + (least_limit * (span.top().chain() % kSteps) / kSteps);
+  return static_cast<double>(amount) / static_cast<double>(std::max<uint64_t>(limit, 1));
+}
+
+double loss(const pb::BackupSpan& span, uint64_t removed_keys) {
+  return share_of_limit(span, removed_keys, span.totals().keys() / 2);
+}
+
+Bounds bounds_of(const pb::BackupSpans& spans, int at) {
+  Bounds bounds{spans.spans(at).from()};
+  if (at + 1 < spans.spans_size()) bounds.to = spans.spans(at + 1).from();
+  return bounds;
 }
 
 auto ranges_between(const pb::TableView& table, uint32_t begin, uint32_t end) {
@@ -20,9 +32,7 @@ auto ranges_between(const pb::TableView& table, uint32_t begin, uint32_t end) {
 
 }  // namespace
 
-bool has_lost_most(const pb::BackupSpan& span) {
-  return exceeds(span, span.removed_keys(), span.totals().keys() / 2);
-}
+bool loses_most(const pb::BackupSpan& span, uint64_t removed_keys) { return loss(span, removed_keys) > 1; }
 
 pb::TableView TableRanges::within(const Bounds& bounds) const {
   pb::TableView view;
@@ -50,13 +60,36 @@ std::pair<uint32_t, uint32_t> TableRanges::whole_within(const Bounds& bounds) co
   return {begin, std::max(begin, Bounds::of_range(splitters_, last).to == bounds.to ? last + 1 : last)};
 }
 
-bool TableRanges::is_worn_out(const pb::BackupSpan& span, const Bounds& bounds) const {
-  constexpr uint64_t kCursorsBytes = 8 << 20;  // 64 pieces, unless keys are long
+// Above 1, the chain is worn out: it is too long, or has lost or gained too many keys.
+double TableRanges::wear(const pb::BackupSpan& span, const Bounds& bounds) const {
+  constexpr uint64_t kCursorsBytes = 7 << 20;  // 56 pieces, unless keys are long. A node may read two chains
   const auto [begin, end] = whole_within(bounds);
   uint64_t text_bytes = 0;
   for (const pb::RangeView& range : ranges_between(table_, begin, end)) text_bytes += range.totals().bytes();
-  return !span.has_top() || exceeds(span, span.cursor_bytes(), kCursorsBytes) ||
-         (end > begin + 1 && exceeds(span, text_bytes, 2 * span.text_bytes()));
+  return std::max({share_of_limit(span, span.cursor_bytes(), kCursorsBytes), loss(span, span.removed_keys()),
+                   end > begin + 1 ? share_of_limit(span, text_bytes, 2 * span.text_bytes()) : 0});
+}
+
+// The most worn goes first, even if it alone is over the allowance.
+std::vector<bool> TableRanges::choose_restarts(const pb::BackupSpans& before) const {
+  constexpr double kMostWear = 1.5;
+  constexpr uint64_t kTurns = 100;
+  std::vector<bool> restarts(before.spans_size());
+  std::vector<std::pair<double, int>> worn;
+  uint64_t all_bytes = 0;
+  for (int at = 0; at < before.spans_size(); ++at) {
+    const pb::BackupSpan& span = before.spans(at);
+    all_bytes += span.totals().bytes();
+    restarts[at] = !span.has_top();
+    if (span.has_top()) worn.emplace_back(wear(span, bounds_of(before, at)), at);
+  }
+  std::ranges::sort(worn, std::greater());
+  for (uint64_t bytes = 0; const auto& [share, at] : worn) {
+    const bool is_first = bytes == 0;
+    bytes += before.spans(at).totals().bytes();
+    restarts[at] = share > kMostWear || (share > 1 && (is_first || bytes <= all_bytes / kTurns));
+  }
+  return restarts;
 }
 
 // A part of a range at either end goes with the whole one beside it.
@@ -72,10 +105,10 @@ void TableRanges::cut(Bounds bounds, std::vector<PlannedSpan>& spans) const {
 std::vector<PlannedSpan> TableRanges::plan(const pb::BackupSpans& before) const {
   std::vector<PlannedSpan> spans;
   std::optional<std::string> from = "";  // of the keys that are not yet planned
+  const std::vector<bool> restarts = choose_restarts(before);
   for (int at = 0; at < before.spans_size(); ++at) {
-    Bounds bounds{before.spans(at).from()};
-    if (at + 1 < before.spans_size()) bounds.to = before.spans(at + 1).from();
-    if (is_worn_out(before.spans(at), bounds)) continue;
+    if (restarts[at]) continue;
+    const Bounds bounds = bounds_of(before, at);
     if (from && from != bounds.from) cut({*from, bounds.from}, spans);
     from = bounds.to;
     spans.push_back({bounds, &before.spans(at)});

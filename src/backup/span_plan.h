@@ -5,7 +5,8 @@
 
 // A backup keeps the spans of the one before, whatever has become of the table's ranges. A chain starts anew
 // only if it is worn out, and its keys are then cut where the ranges are. Each chain has limits of its own,
-// from 1 to 2 times the least, so that few wear out in one night. See journal/backups.md.
+// from 1 to 2 times the least, so that few wear out in one night. Those few take turns, a hundredth of the
+// table in each backup, unless they are far past a limit. See journal/backups.md.
 namespace prefixsort {
 
 struct PlannedSpan {
@@ -24,14 +25,15 @@ class TableRanges {
 
  private:
   std::pair<uint32_t, uint32_t> whole_within(const Bounds& bounds) const;
-  bool is_worn_out(const pb::BackupSpan& span, const Bounds& bounds) const;
+  double wear(const pb::BackupSpan& span, const Bounds& bounds) const;
+  std::vector<bool> choose_restarts(const pb::BackupSpans& before) const;
   void cut(Bounds bounds, std::vector<PlannedSpan>& spans) const;
 
   const pb::TableView& table_;
   KeyList splitters_;
 };
 
-// The other way to wear out, which shows only once the changes are known.
-bool has_lost_most(const pb::BackupSpan& span);
+// Whether a backup that removes so many keys, and leaves the span so, should start it anew instead.
+bool loses_most(const pb::BackupSpan& span, uint64_t removed_keys);
 
 }  // namespace prefixsort

@@ -81,7 +81,7 @@ class SpanWriter {
     return start_chain(KeyFile(File::open(host_.draft)), to_message(keys.totals()), out.front_coded_bytes());
   }
 
-  // Nothing if the chain would then be worn out.
+  // Nothing if they take most of its keys away.
   std::optional<pb::BackupSpan> write_changes() {
     pb::BackupSpan span = step_.before();
     KeyFileWriter out = start_piece(model_of(place_, span));
@@ -97,7 +97,7 @@ class SpanWriter {
     });
     if (!last) return span;
     *span.mutable_totals() = to_message(totals);
-    if (has_lost_most(span)) return std::nullopt;
+    if (loses_most(span, span.removed_keys() - step_.before().removed_keys())) return std::nullopt;
     out.finish();
     add_piece(place_, step_.number(), KeyFile(File::open(host_.draft)), span);
     return span;
@@ -110,7 +110,7 @@ class SpanWriter {
       return TableChanges(host_.client, step_.table_before(), step_.table(), watcher).read(take, bounds_);
     }
     Chain chain(place_, step_.before());
-    KeyFileCursor first(*chain.fetch());
+    KeyFileCursor first(fetch(chain));
     Chain::Cursor<KeyFileCursor> before(chain, first);
     StoredKeys now(table_, bounds_);
     for (PairMerge merge; merge.next(before, now);) {
@@ -118,6 +118,12 @@ class SpanWriter {
           (merge.in_right() ? now.entry().count : 0) - (merge.in_left() ? before.entry().count : 0);
       if (copies != 0) take({merge.key(), static_cast<int64_t>(copies)});
     }
+  }
+
+  // A file that cannot be read, as on a bad sector, is as good as damaged.
+  static const KeyFile& fetch(Chain& chain) try { return *chain.fetch(); } catch (const Error& error) {
+    if (error.fault() == Fault::kCancelled || error.fault() == Fault::kUnreachable) throw;
+    throw Error(Fault::kCorrupt, error.what());
   }
 
   KeyFileWriter start_piece(std::shared_ptr<const KeyModel> model) const {
@@ -146,16 +152,19 @@ class SpanWriter {
 std::string receipt_name(const pb::BackupStep::Span& step) {
   pb::BackupFile file;
   file.set_number(step.number());
-  file.set_chain(step.has_table_before() ? 2 : 0);  // so that --verify reads the chain; no chain is even
+  file.set_chain(step.has_table_before() ? 2 : 0);  // so that a chain in doubt is read; no chain is even
   file.set_checksum(checksum(step.bounds().SerializeAsString(),
                              checksum(step.before().SerializeAsString(), hash_of_segments(step.table()))));
   return BackupPlace::name_of(file) + ".done";
 }
 
-std::optional<pb::BackupReply> read_receipt(const BackupPlace& place, const std::string& name) try {
-  auto reply = parse<pb::BackupReply>(place.read_note(name));
+// Nothing if the piece that it wrote has been touched since.
+std::optional<pb::BackupReply> read_receipt(const BackupPlace& place, const pb::BackupStep::Span& step) try {
+  auto reply = parse<pb::BackupReply>(place.read_note(receipt_name(step)));
   const pb::BackupSpan& span = reply.spans().spans().at(0);
-  if (!place.has(span.top()) || (span.has_model() && !place.has(span.model()))) return std::nullopt;
+  uint64_t stamps = span.top().chain() == step.before().top().chain() ? step.before().stamps() : 0;
+  if (span.top().number() == step.number()) stamps += place.look_up(BackupPlace::name_of(span.top())).stamp;
+  if (stamps != span.stamps() || (span.has_model() && !place.has(span.model()))) return std::nullopt;
   return reply;
 } catch (const Error& error) {
   if (!is_damage(error)) throw;
@@ -165,7 +174,7 @@ std::optional<pb::BackupReply> read_receipt(const BackupPlace& place, const std:
 }  // namespace
 
 pb::BackupReply write_span(const SpanHost& host, const BackupPlace& place, const pb::BackupStep::Span& step) {
-  if (auto earlier = read_receipt(place, receipt_name(step))) return *earlier;
+  if (auto earlier = read_receipt(place, step)) return *earlier;
   SpanWriter writer(host, place, step);
   pb::BackupReply reply;
   std::optional<pb::BackupSpan> span;

@@ -63,6 +63,7 @@ void define_backup(CLI::App& program) {
       fail(Fault::kUsage, "for a table or folder named list, write `prefixsort backup -- TABLE DEST`");
     ClusterClient client(load_cluster());
     const pb::BackupIndex index = list_backups(client, absolute_place(options->place));
+    if (index.backups().empty()) tell("{} has no backup", printable(options->place));
     write_to_output(*json ? to_text(backups_json(index)) : format_backups(index));
   });
   command.callback([=, &list, load_cluster = add_cluster_option(command)] {

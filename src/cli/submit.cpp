@@ -216,6 +216,11 @@ void define_restore(CLI::App& command) {
   command.add_option_function<std::string>("source", take, "The folder or s3://BUCKET/FOLDER of the backups")
       ->required()
       ->type_name("SOURCE");
+  // If every machine has an old copy of the place, only the user can tell.
+  options.restore.announce = [](const pb::Backup& backup) {
+    tell("restoring backup {}, of version {}, made {}", backup.number(), backup.version(),
+         format_time(backup.unix_ms()));
+  };
   command.get_option("--if-version")->transform(decimal(0));
   command.get_option("--keep")->description("How many versions the table keeps; by default, as backed up");
   for (CLI::Option* option : {command.get_option("--keep"),
