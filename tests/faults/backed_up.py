@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .client import Client, describe_keys
+from .faults import Fault, cut_off, kill_machine, pause_node, strike
 from .inputs import USUAL_SHAPES, as_text, make_keys
 from .load import Load
 from .nemesis import Nemesis
@@ -148,5 +149,46 @@ def seeded(seed: int) -> Scenario:
     return play
 
 
+def damaged(fault: Fault) -> Scenario:
+    """A file rots while a machine is at fault. The guards hold, and `--keep` frees the rest."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        archivist, dice = Archivist(client, 0, str(place := bed.exports / "b")), Random(0)
+
+        def refused(reason: str, *options: object) -> None:
+            done = archivist.run("restore", TABLE, place, *options)
+            expect(done["code"] == 1 and reason in done["errors"], f"no {reason}: {done['errors']}")
+            read = archivist.run("cat", TABLE)
+            expect(archivist.is_read(read, archivist.keys, archivist.hidden), "a refused restore took effect")
+
+        def must(*words: object) -> None:
+            done = archivist.run(*words)
+            expect(not done["code"], f"{words} failed: {done['errors']}")
+
+        must("backup", TABLE, place)
+        archivist.add("append", SIZE // 10)
+        client.await_two_copies()
+        rotten = max((place / "files").glob("*[13579bdf]-1-*"), key=lambda path: path.stat().st_size)
+        rotten.write_bytes(rotten.read_bytes()[::-1])
+        with strike(bed, fault, bed.nodes[0], dice):
+            refused("--discard-appended")
+            refused("was expected", "--discard-appended", "--if-version", 1)
+            refused(rotten.name, "--discard-appended", "--from-scratch")
+            must("backup", TABLE, place, "--keep", 1)
+            expect(not rotten.exists(), "a backup rests on a damaged file")
+            must("restore", FOLLOWER, place)
+            expect(archivist.is_read(archivist.run("cat", FOLLOWER), archivist.keys, ()), "it has other keys")
+        client.await_everyone()
+        must("backup", TABLE, place, "--keep", 1, "--from-scratch")
+        left = [path.name for path in (place / "files").glob("*[13579bdf]-[12]-*")]
+        expect(not left, f"--keep has left {left}")
+        bed.replace_cluster(machines=3)
+        client.await_everyone()
+        archivist.check_all()
+
+    return play
+
+
 CASES = {f"backup_{seed}": seeded(seed) for seed in range(4600, 4612)}
 CLUSTERS = {name: ((4, 4), (6, 3), (5, 5), (7, 7), (8, 4))[turn % 5] for turn, name in enumerate(CASES)}
+CASES |= {f"backup_damaged_{fault.__name__}": damaged(fault) for fault in (kill_machine, pause_node, cut_off)}

@@ -14,13 +14,17 @@ from .testbed import Testbed
 SIZE = 8 << 20
 
 
-def struck_in_a_diff(fault: Fault) -> Scenario:
+def struck_in_a_diff(fault: Fault, takes_down: bool = False) -> Scenario:
     def play(bed: Testbed, client: Client) -> None:
         first, night, dice = ("url", 40, SIZE), ("url", 41, SIZE // 20), Random(0)
         old, new = make_keys(first), make_keys(night)
         gone = set(old[::200])
         client.submit("t", first, "local", "--mirror", "before-commit")
         client.merge("t", night, "shared", removed=sorted(gone))
+        hidden = {*old[::400], *new[::3]} if takes_down else set()
+        if hidden:
+            client.take_down("t", [], sorted(hidden))
+        old, new = ([key for key in keys if key not in hidden] for keys in (old, new))
         expected = changes(old, [key for key in old + new if key not in gone])
         words = [str(bed.setup.binary), "diff", "t@1", "t@2", "--cluster", str(bed.file)]
 
@@ -45,3 +49,4 @@ CASES = {
     f"diff_{fault.__name__}": struck_in_a_diff(fault)
     for fault in (kill_machine, pause_node, cut_off, rot_data)
 }
+CASES["diff_with_a_takedown"] = struck_in_a_diff(kill_machine, takes_down=True)
