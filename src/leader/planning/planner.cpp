@@ -5,6 +5,7 @@
 #include "base/keyed_hash.h"
 #include "job/planning/sifting.h"
 #include "job/planning/update_plan.h"
+#include "leader/jobs/fleeting.h"
 
 namespace prefixsort {
 
@@ -114,6 +115,10 @@ void Planner::size_and_train(Draft& draft) {
     ClusterShape left = shape();
     if (!job_.extends_base()) left.spent_bytes += plan_cost_bytes(draft.source_set, left, job_.base->plan);
     training = size_change_model(draft.source_set, left, has_only_changes(job_, draft.source_set));
+    // Writers would wait for a model of a group's own, and its small deltas are soon merged without it.
+    constexpr uint64_t kLeastBytesForModel = 8 << 20;
+    if (is_fleeting(job_.record) && draft.source_set.front_coded_bytes < kLeastBytesForModel)
+      training.set_max_bytes(0);
   }
   if (training_) {
     if (!training_->failed && serves_as(training_->request, training, draft.source_set)) return;
