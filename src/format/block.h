@@ -12,8 +12,8 @@ namespace prefixsort {
 
 // About how many KB of text a block holds, without what LCPs cover. Readers need not know it.
 enum class BlockScale : uint8_t {
-  kSmall = 4,   // for files: a few KB, in which a key is found in some microseconds
-  kLarge = 32,  // for runs, which are read in order
+  kSmall = 4,   // for tables: a few KB, in which a key is found in some microseconds
+  kLarge = 32,  // for runs and recovery files, which are read in order
 };
 
 // No block is longer than this, stored or unpacked.

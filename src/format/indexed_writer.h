@@ -14,8 +14,9 @@ namespace prefixsort {
 // kCorrupt is thrown unless that gives the entries that went in.
 class IndexedWriter {
  public:
-  IndexedWriter(std::shared_ptr<const KeyModel> model, Codec general, bool tiny)
-      : model_(std::move(model)), builder_(model_, BlockScale::kSmall, general), tiny_(tiny) {}
+  IndexedWriter(std::shared_ptr<const KeyModel> model, Codec general, bool tiny,
+                BlockScale scale = BlockScale::kSmall)
+      : model_(std::move(model)), builder_(model_, scale, general), tiny_(tiny) {}
 
   bool ends_block_before(const Entry& entry) const {
     return builder_.ends_before(entry) || (tiny_ && builder_.entries() == 3);

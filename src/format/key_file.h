@@ -35,6 +35,7 @@ struct KeyFileOptions {
   size_t block_bytes = 64 << 10;  // front-coded; a block also ends at 16 times this in whole distinct keys
   bool start_sync = false;        // write back while writing, because a sync will follow
   size_t signpost_bytes = 0;      // for a run, which has no other records; 3 MiB at most
+  BlockScale scale = BlockScale::kSmall;  // for version 5
   bool tiny = false;  // version 5 with blocks and pages of a few entries, so that small tests have many
 };
 

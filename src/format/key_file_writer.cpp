@@ -137,7 +137,8 @@ KeyFileWriter::KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions opti
       block_(is_indexed_ ? 0 : options.block_bytes),
       state_(new State{std::move(medium), options}) {
   if (is_indexed_)
-    state_->indexed = std::make_unique<IndexedWriter>(std::move(model), options.codec, options.tiny);
+    state_->indexed =
+        std::make_unique<IndexedWriter>(std::move(model), options.codec, options.tiny, options.scale);
 }
 
 KeyFileWriter::~KeyFileWriter() = default;
