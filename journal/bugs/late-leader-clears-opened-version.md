@@ -17,3 +17,6 @@ A reader that is out of the leader's reach for 30 s can still lose its version. 
 **Cost.** About 16 bytes a keeper, in the answers to one write, for each version that was so opened.
 
 **Left.** A keeper forgets these notes when it restarts. If it was the only one that the quorums shared, the reader is unpinned until its first renewal, as before.
+The read then fails, and gives no wrong keys. A leader could pin every version when it sees a keeper restart, but each restart would then hold all removed tables on the disks.
+
+A review found that a keeper also forgot the notes that it took while a write had been unsettled for over 10 s. It now keeps those for the next write.

@@ -103,8 +103,9 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
   }
   if (unsettled_since_ms_ && request.settled() != 0 &&
       Stamp{request.epoch(), request.settled()} >= visible_) {
+    // The leader has a quorum's answers to that write, but may have heard nothing since.
+    std::erase_if(opened_ms_, [&](const auto& opened) { return opened.second < *unsettled_since_ms_; });
     unsettled_since_ms_.reset();
-    opened_ms_.clear();  // the leader has the answers of a quorum
   }
   const std::string config = brief_config(answer.config());
   // Under a new config, later writes may not come here.

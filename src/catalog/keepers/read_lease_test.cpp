@@ -69,8 +69,10 @@ TEST(LeaseGrants, NameAnOpenedVersionUntilTheNextVisibleWriteIsSettled) {
   follow(kOld, kOld, 200);
   EXPECT_EQ(follow(kNew, kOld, 300), (OpenedVersions{{7, 200}}));
   EXPECT_EQ(follow(kNew, kOld, 400), (OpenedVersions{{7, 300}}));  // that answer may have been lost
-  follow(kNew, kNew, 500);
-  EXPECT_TRUE(follow({1, 3}, kNew, 600).empty());
+  // A leader that is very late to settle has not heard of those that were opened after its write.
+  ASSERT_TRUE(grants.serve({}, {.is_unbroken = true}, 20'000, {8}).is_settled());
+  follow(kNew, kNew, 20'100);
+  EXPECT_EQ(follow({1, 3}, kNew, 20'200), (OpenedVersions{{8, 200}}));
 }
 
 }  // namespace
