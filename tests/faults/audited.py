@@ -11,6 +11,7 @@ from .faults import (
     cut_pair,
     fill_disk,
     kill_node,
+    pause_node,
     power_loss,
     power_loss_everywhere,
     recorded,
@@ -59,16 +60,28 @@ class Audit:
         """Only a report that names some node as unknown may lack bytes."""
         self.client.job("wait", job)
         self.client.await_everyone()
+        arrived, _, connections = self.wire.totals()
+        due = self.least(arrived, connections)
         report: Event = self.client.job("report", job)["json"]
-        # What a cancelled job had written may still be queued at a link.
-        await_true(self.is_quiet, "the links to empty", 0)
-        arrived, left, connections = self.wire.totals()
-        least = self.least(arrived, connections) - (may_lack if report["unknown"] else 0)
+        may_lack = may_lack if report["unknown"] else 0
+        counted, told = job_bytes(report), f"unknown {report['unknown']}; by counter: {report['bytes']}"
+        expect(counted >= due - may_lack, f"the report lacks {due - counted} bytes from before it; {told}")
+        while True:
+            # What a cancelled job had written may still be queued at a link.
+            await_true(self.is_quiet, "the links to empty", 0)
+            arrived, left, connections = self.wire.totals()
+            least = self.least(arrived, connections) - may_lack
+            if counted >= least:
+                break
+            # A repair may have gone on after the report. No other counter may make up for what it lacks.
+            copied = self.client.job("report", job)["json"]["bytes"]["mirror"] - report["bytes"]["mirror"]
+            if job_bytes(report) + copied <= counted:
+                break
+            counted = job_bytes(report) + copied
         broken = max(0, connections - self.usual_connections())
-        told = f"{job_bytes(report)} bytes, unknown {report['unknown']}; {arrived} arrived and {left} left"
-        told += f"; by counter: {report['bytes']}"
+        told = f"{counted} bytes with later repairs; {arrived} arrived and {left} left; {told}"
         self.bed.record.add("audit", told=told, least=least, connections=connections)
-        expect(least <= job_bytes(report) <= left + UNSENT_BYTES * broken, f"the report has {told}")
+        expect(least <= counted <= left + UNSENT_BYTES * broken, f"the report has {told}")
         for machine in self.bed.machines:
             self.bed.network.cap(machine, LINK_MBIT)
         return report
@@ -118,6 +131,19 @@ def during_a_repair(bed: Testbed, client: Client) -> None:
     for machine in bed.machines:
         bed.network.cap(machine, LINK_MBIT)
     client.await_everyone()
+
+
+def repair_goes_on(bed: Testbed, client: Client) -> None:
+    """A node is missed after the commit, and is back before its ranges have been rebuilt."""
+    audit = Audit(bed, client)
+    job = audit.start_job("shared", 0)
+    client.job("wait", job)
+    for machine in bed.machines:
+        bed.network.cap(machine, THIN_MBIT // 4)
+    at_commit = audit.wire.totals()[0]
+    with strike(bed, pause_node, follower(bed), Random(1)):
+        await_true(lambda: audit.wire.totals()[0] > at_commit + KEYS[2] // 100, "the repair", 0.02)
+    audit.close(job)
 
 
 def later_night(change: str, fault: Fault | None) -> Scenario:
@@ -201,6 +227,7 @@ CASES |= {
     for at_leader, kind in ((False, "shared"), (True, "local"))
 }
 CASES["audit_during_a_repair"] = during_a_repair
+CASES["audit_repair_goes_on"] = repair_goes_on
 CASES["audit_cut_pair"] = held_up(cut_pair, 25, "local")
 CASES |= {
     "audit_cut_third_follower": cut_from_a_third(False),
