@@ -68,6 +68,30 @@ The machine's load moved between 3 and 70, and the CPU figures with it. The year
 Without the last rule, a model of the files showed over 1.2 times the keys on disk, in place of 1.12. With a third alone, the case `backup-over-flattened-file` did not finish: it adds a third and waits for the rewrite.
 So a single delta of a fifth is now enough too. The year was not run again with that.
 
+### Back to four deltas
+
+With a third, the unit test of a year was eased: from 4 deltas to 6, from 7 to 8 with 30 versions, and from a base of 3/4 of the keys to 2/3. Only the first needed it, and only to 5.
+Look-ups already missed their aim, so the rule changed and all three limits are back: **deltas merge unless the lower is three times the upper, up to an eighth of the range.**
+
+| By the test's count | Writes of a key | Deltas: mean, most | Most with 30 versions | Keys on disk, with 2 and 30 versions |
+|---|---|---|---|---|
+| Twice, up to a ninth | 7.4 | 3.0, 5 | 7 | 1.09, 1.29 |
+| **Three times, up to an eighth** | 8.3 | 2.5, 4 | 7 | 1.11, 1.39 |
+| Twice, and a base is rewritten at a fifth | 8.9 | 2.5, 4 | 7 | 1.09, 1.29 |
+| Twice, and a fifth delta always merges | 7.7 | 2.9, 4 | 5 | 1.09, 2.09 |
+
+The first two ran a year each, side by side, once, on a machine with a load of about 130:
+
+| | Written / two stored copies | A night, µs a key: first, median, last | A look-up, µs: first, median, last |
+|---|---|---|---|
+| Twice | 13.3 | 21, 28, 24 | 107, 217, 233 |
+| Three times | 14.6 | 21, 26, 18 | 160, 190, 203 |
+
+The first look-ups differ only by noise, so they cannot show that the last is within 1.5 times. Appends cost the same: 61, 73 and 67 posts a second before, and 69, 60 and 68 after, each at about 21 ms of CPU.
+The price is the margin on writes. By the arithmetic above, many years would average nearly 16.
+
+The test's old limit of 15 writes was too loose, since the rule that passed it wrote 17.4 on real nodes. It is now 8.5, which stands for 15.
+
 ## Small merges
 
 `bench.small_merges --memory 64M`, after a default first night. The largest table was built by merges.

@@ -36,7 +36,7 @@ struct Tier {
 // From the bottom up, so that a new delta does not change what is due below it, unless it joins that. No
 // merge passes the first ripe delta: all later versions must rest on it, to share the base that it becomes.
 std::vector<Tier> tiers_of(Layers stack, bool at_any_size) {
-  constexpr uint64_t kRatio = 2;
+  constexpr uint64_t kRatio = 3;
   constexpr uint64_t kFewKeys = 64;  // which cost less to write again than a layer does to open
   const size_t ripe = first_ripe(stack);
   std::vector<Tier> tiers;
@@ -47,7 +47,7 @@ std::vector<Tier> tiers_of(Layers stack, bool at_any_size) {
       if (lower.end - 1 == ripe || stack[lower.begin].is_old || stack[at].is_old) break;
       if (!at_any_size && lower.changed > (kRatio * tier.changed) + kFewKeys) break;
       // Older versions keep what is merged, so a large merge would take that much more disk.
-      if (!at_any_size && lower.changed + tier.changed > (stack[at].keys / 9) + (kFewKeys * kFewKeys)) break;
+      if (!at_any_size && lower.changed + tier.changed > (stack[at].keys / 8) + (kFewKeys * kFewKeys)) break;
       tier = {lower.begin, tier.end, lower.changed + tier.changed};
     }
     tiers.push_back(tier);

@@ -12,7 +12,7 @@
 //   flatten   base < 40 < 16       becomes   base' < 16
 //
 // An older version keeps the layers that it rests on, so the stacks of a range's versions form a tree. With
-// nights of 0.3%, a key is written about five times in deltas and four in bases, and a stack has one to six
+// nights of 0.3%, a key is written about five times in deltas and three in bases, and a stack has up to four
 // deltas. See journal/tiers-of-deltas.md.
 namespace prefixsort {
 
@@ -28,8 +28,8 @@ struct LayerFigures {
 };
 using LayerStack = std::vector<LayerFigures>;
 
-// How many deltas at the top are due to be merged. It is 0 if none are. Each delta should change over twice
-// as many keys as the next one up. With `at_any_size`, all that may be merged are due.
+// How many deltas at the top are due to be merged. It is 0 if none are. Each delta should change over three
+// times as many keys as the next one up. With `at_any_size`, all that may be merged are due.
 size_t deltas_to_merge(std::span<const LayerFigures> stack, bool at_any_size = false);
 
 struct Compaction {

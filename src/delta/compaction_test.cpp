@@ -90,11 +90,12 @@ TEST(Compaction, AYearOfNightsWritesLittleAndKeepsOneBase) {
       range.add(night, range.keys(night) * 3 / 1000);
       if (range.kept.size() > keep) range.kept.pop_front();
       range.compact();
-      ASSERT_LE(range.stack(night + 1).size() - 1, keep == 30 ? 8 : 6);
+      ASSERT_LE(range.stack(night + 1).size() - 1, keep == 30 ? 7 : 4);
       ASSERT_LE(range.stored_keys(), range.keys(night + 1) * (keep == 30 ? 150 : 112) / 100);
     }
-    EXPECT_LE(range.written_keys, 11 * (range.keys(365) - kKeys));
-    EXPECT_GT(range.stack(365)[0].keys, range.keys(365) * 2 / 3);
+    // Nodes write 1.76 times this count, so the aim of 15 allows 8.5. See journal/tiers-of-deltas.md.
+    EXPECT_LE(range.written_keys, 17 * (range.keys(365) - kKeys) / 2);
+    EXPECT_GT(range.stack(365)[0].keys, range.keys(365) * 3 / 4);
   }
 }
 
