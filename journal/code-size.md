@@ -154,6 +154,8 @@ At 6085cb1e the source had 101,422 lines, and with backup, `diff` and the redesi
 | Plumbing that is written twice | Reading `cli`, `client`, `load`, `base`, `s3` and half of `cluster` | A client for each command, three pauses that a stop ends, a pool of threads and a hex encoder. Each now exists once |
 | Switches that are off by default | Searching for `getenv`, `#if` and constant flags | `PREFIXSORT_HASTE`, which says what it is for, and two variables of the simulation. Fields of option structs were not audited |
 
+A second audit removed `seek_position` and [planning while reading](planning-while-reading.md), about 260 lines in all. Among the flags that default to off, only tests set `ReadAheadOptions::at_once` and `tiny`.
+
 Two guesses were wrong. The command line and HTTP do not each build requests and JSON: `client` does that. And uploads and loads are one class.
 
 What was read is dense, and most of it answers some fault or promise. So 12,000 lines can go only with a feature or by a redesign. The candidates, with their whole sizes:

@@ -195,22 +195,13 @@ bool StoredBlockCursor::seek_key(std::string_view key) {
   return seek_ordinal(static_cast<uint64_t>(above - ordinals.begin()));
 }
 
-void StoredBlockCursor::seek(uint64_t IndexEntry::* measure, uint64_t goal) {
-  index_->top().find(measure, goal, top_);
-  open_page();
-  page_->find(measure, goal, block_);
-}
-
 bool StoredBlockCursor::seek_ordinal(uint64_t ordinal) {
   if (ordinal >= index_->file().footer().keys) return false;
-  if (ordinal < block_.ordinal || ordinal >= block_.ordinal + block_.keys)
-    seek(&IndexEntry::ordinal, ordinal);
-  return true;
-}
-
-bool StoredBlockCursor::seek_position(uint64_t position) {
-  if (position >= index_->head().text_bytes) return false;
-  seek(&IndexEntry::position, position);
+  if (ordinal < block_.ordinal || ordinal >= block_.ordinal + block_.keys) {
+    index_->top().find_ordinal(ordinal, top_);
+    open_page();
+    page_->find_ordinal(ordinal, block_);
+  }
   return true;
 }
 

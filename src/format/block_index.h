@@ -64,9 +64,8 @@ class StoredBlockCursor {
   bool next();
   // Moves to the only block that may hold the key. False if the file has no keys.
   bool seek_key(std::string_view key);
-  // These move to the block that holds the goal. False if it is past the end.
+  // Moves to the block that holds it. False if it is past the end.
   bool seek_ordinal(uint64_t ordinal);
-  bool seek_position(uint64_t position);
 
   const BlockIndex& index() const { return *index_; }
   const IndexEntry& entry() const { return block_; }
@@ -77,7 +76,6 @@ class StoredBlockCursor {
  private:
   friend class BlockIndex;
 
-  void seek(uint64_t IndexEntry::* measure, uint64_t goal);
   void open_page();
 
   const BlockIndex* index_;

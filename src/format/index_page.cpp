@@ -99,11 +99,11 @@ bool IndexPage::walk_to(std::string_view key, IndexEntry& entry, size_t most_ste
   return false;
 }
 
-void IndexPage::find(uint64_t IndexEntry::* measure, uint64_t goal, IndexEntry& entry) const {
+void IndexPage::find_ordinal(uint64_t goal, IndexEntry& entry) const {
   if (restarts_.empty()) fail(Fault::kCorrupt, "an index is empty");
-  const auto length = measure == &IndexEntry::ordinal ? &IndexEntry::keys : &IndexEntry::text_bytes;
-  entry = std::ranges::upper_bound(restarts_.begin() + 1, restarts_.end(), goal, {}, measure)[-1];
-  while (entry.*measure + entry.*length <= goal && advance(entry)) continue;
+  entry =
+      std::ranges::upper_bound(restarts_.begin() + 1, restarts_.end(), goal, {}, &IndexEntry::ordinal)[-1];
+  while (entry.ordinal + entry.keys <= goal && advance(entry)) continue;
 }
 
 }  // namespace prefixsort

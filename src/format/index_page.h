@@ -39,7 +39,7 @@ class IndexPage {
   bool advance(IndexEntry& entry) const;
   // These find the last entry that does not start above the goal, or else the first. It must have one.
   void find(std::string_view key, IndexEntry& entry) const;
-  void find(uint64_t IndexEntry::* measure, uint64_t goal, IndexEntry& entry) const;
+  void find_ordinal(uint64_t goal, IndexEntry& entry) const;
   // The same from an entry on, within so many. False unless it has met a later one that starts above the key.
   bool walk_to(std::string_view key, IndexEntry& entry, size_t most_steps) const;
 

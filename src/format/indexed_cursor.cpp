@@ -79,15 +79,6 @@ bool IndexedCursor::seek_ordinal(uint64_t ordinal) {
   return true;
 }
 
-bool IndexedCursor::seek_position(uint64_t position) {
-  if (!blocks_.seek_position(position)) return false;
-  load();
-  keys_.move_to(0);
-  for (uint64_t end = blocks_.entry().position + text_bytes(); end <= position; end += text_bytes())
-    if (!next()) return false;
-  return true;
-}
-
 uint64_t IndexedCursor::position() {
   const size_t number = keys_.number();
   uint64_t position = blocks_.entry().position;

@@ -21,7 +21,6 @@ class IndexedCursor {
   }
   bool seek_key(std::string_view key);
   bool seek_ordinal(uint64_t ordinal);
-  bool seek_position(uint64_t position);
 
   const Entry& entry() const { return keys_.entry(); }
   uint64_t ordinal() const { return ordinal_; }

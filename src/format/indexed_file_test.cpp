@@ -63,16 +63,15 @@ void expect_seeks(const KeyFile& file, const KeyCounts& counts, size_t seeks) {
   while (seeks-- > 0) {
     size_t at = 0;
     bool found = false;
-    if (const size_t way = random() % (file.is_indexed() ? 3 : 2); way == 0) {
+    if (random() % 2 == 0) {
       std::string key(entries.empty() ? "" : entries[random() % entries.size()].key);
       if (random() % 2 == 0) key.resize(random() % (key.size() + 2), '\xff');
       at = std::ranges::lower_bound(entries, key, {}, &Entry::key) - entries.begin();
       found = cursor.seek_key(key);
     } else {
-      const auto measure = way == 1 ? &Totals::keys : &Totals::bytes;
-      const uint64_t goal = before[random() % before.size()].*measure + (random() % 3) - 1;
-      at = std::ranges::upper_bound(before, goal, {}, measure) - before.begin() - 1;
-      found = way == 1 ? cursor.seek_ordinal(goal) : cursor.seek_position(goal);
+      const uint64_t goal = before[random() % before.size()].keys + (random() % 3) - 1;
+      at = std::ranges::upper_bound(before, goal, {}, &Totals::keys) - before.begin() - 1;
+      found = cursor.seek_ordinal(goal);
     }
     for (size_t step = 0; step < 5; ++step, ++at, found = cursor.next()) {
       ASSERT_EQ(found, at < entries.size());

@@ -104,11 +104,6 @@ bool KeyFileCursor::seek_ordinal(uint64_t goal) {
   return arrive(false);
 }
 
-bool KeyFileCursor::seek_position(uint64_t goal) {
-  invariant(indexed_ != nullptr, "the file has positions");
-  return arrive(indexed_->seek_position(goal));
-}
-
 uint64_t KeyFileCursor::position() {
   invariant(indexed_ != nullptr, "the file has positions");
   return indexed_->position();

@@ -36,7 +36,9 @@ struct KeyFileOptions {
   bool start_sync = false;        // write back while writing, because a sync will follow
   size_t signpost_bytes = 0;      // for a run, which has no other records; 3 MiB at most
   BlockScale scale = BlockScale::kSmall;  // for version 5
-  bool tiny = false;  // version 5 with blocks and pages of a few entries, so that small tests have many
+  // Version 5 with blocks and pages of a few entries, so that small tests have many. Only tests set it, since
+  // such a file is far larger. See journal/key-file-5.md.
+  bool tiny = false;
 };
 
 class KeyFileWriter {
@@ -199,7 +201,6 @@ class KeyFileCursor {
       std::string_view key);         // to the first that is not below it, which must not be the entry's own
   bool seek_ordinal(uint64_t goal);  // to the entry that has it among its repeats
   // Only version 5 has positions (index_page.h). Each call decodes the block up to the entry.
-  bool seek_position(uint64_t goal);
   uint64_t position();
 
  private:

@@ -159,7 +159,6 @@ Target damaged_file(const Keys& sample) {
       for (uint64_t number = 0; const auto& [key, count] : keys) {
         succeeds([&] { cursor.seek_key(key) && cursor.position(); });
         succeeds([&] { cursor.seek_ordinal(file.keys() - ++number) && cursor.next(); });
-        succeeds([&] { cursor.seek_position(number * key.size()); });
       }
     });
   }};

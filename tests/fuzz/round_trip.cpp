@@ -83,7 +83,6 @@ void expect_file(const KeyFile& file, const std::vector<Entry>& entries, std::mt
               std::ranges::lower_bound(entries, key, {}, &Entry::key) - entries.begin());
     const size_t at = random() % entries.size();
     expect_at(cursor.seek_ordinal(before[at].keys + (random() % entries[at].count)), at);
-    expect_at(cursor.seek_position(round % 2 == 0 ? before[at].bytes : before[at + 1].bytes - 1), at);
   }
 }
 
