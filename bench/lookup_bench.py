@@ -20,6 +20,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.appends import write
 from bench.read_bench import PROGRAM
 from bench.rig.answers import add_up
 from bench.rig.product import Product, ProductOptions, start_product
@@ -43,7 +44,7 @@ def paused(pid: int) -> Iterator[None]:
 class Bench:
     """Each method that is listed in CASES is one. They run in that order, on one table."""
 
-    CASES = ("plain", "cat", "cold", "leader", "night", "flood", "deltas", "takedowns", "down")
+    CASES = ("plain", "cat", "cold", "leader", "night", "flood", "deltas", "takedowns", "posts", "down")
 
     def __init__(self, options: argparse.Namespace, product: Product) -> None:
         self.options, self.product = options, product
@@ -172,6 +173,24 @@ class Bench:
             run(self.product.command(*words))
         self.change_visible([], hidden)
         self.both_routes(f"with {len(hidden)} takedowns")
+
+    def posts(self) -> None:
+        """20 writers post 200 times a second, all over the table, lines that no look-up asks for."""
+        token = (self.product.work / "secrets" / "token").read_text().strip()
+        with self.lines.open("rb") as lines:
+            urls = [line.split()[0] for line in itertools.islice(lines, 0, None, 20)]
+        addresses = [node["http_address"] for node in self.nodes] * 20
+        paces: dict[str, dict] = {"flat out": {}, "at 1,000 a second": {"rate": 1000}}
+        for title, settings in paces.items():
+            began, end = time.monotonic(), time.monotonic() + self.options.seconds + 3
+            with ThreadPoolExecutor(20) as pool:
+                writers = [
+                    pool.submit(write, addresses[at], token, urls, f"{title} {at}", end, 0.1)
+                    for at in range(20)
+                ]
+                self.load(f"during posts, {title}", **settings)
+            rate = sum(len(writer.result()) for writer in writers) / (time.monotonic() - began)
+            print(f"  {rate:.0f} posts a second, whose CPU is included")
 
 
 def main() -> None:
