@@ -1,6 +1,6 @@
 """Draws runs that `bench.rig --json` recorded, one panel for each file. Needs matplotlib.
 
-python3 -m bench.performance_chart chart.svg prefixsort,0.1.0,Spark URLs=urls.json CDX=cdx.json
+python3 -m bench.performance_chart chart.svg prefixsort,Spark,DuckDB URLs=urls.json CDX=cdx.json
 
 The second argument names the contenders, in the order in which they ran.
 """
@@ -20,7 +20,7 @@ def draw_bar(axes: Any, row: int, trials: list[dict[str, Any]]) -> None:
     colour = COLOURS[row % len(COLOURS)]
     times_s = [trial["seconds"] for trial in trials]
     median_s = statistics.median(times_s)
-    copies = "two copies" if trials[0]["report"] else "one copy, not synced"
+    copies = "2 copies" if trials[0]["report"] else "1 copy, not synced"
     axes.barh(row, median_s, height=0.62, color=colour)
     axes.plot([min(times_s), max(times_s)], [row, row], color="black")
     axes.text(0.3, row, f"{median_s:.1f} s, {copies}", va="center", color="white", weight="bold", size=8)
@@ -34,12 +34,9 @@ def draw_panel(axes: Any, title: str, names: list[str], figures: dict[str, Any])
     contenders = dict.fromkeys(trial["contender"] for trial in figures["trials"])
     for row, contender in enumerate(contenders):
         draw_bar(axes, row, [trial for trial in figures["trials"] if trial["contender"] == contender])
-    floor_s = figures["floor"]["seconds"]
-    axes.axvline(floor_s, color="#444444", linestyle=":", linewidth=1, zorder=0)
-    axes.text(floor_s + 0.2, -0.45, f"floor {floor_s:.1f} s", color="#444444", size=8)
     axes.set_yticks(range(len(names)), names)
-    axes.set_ylim(len(names) - 0.5, -0.8)
-    axes.margins(x=0.22)
+    axes.set_ylim(len(names) - 0.5, -0.5)
+    axes.margins(x=0.03)
     axes.set_title(title, loc="left", size=10, weight="bold")
     axes.spines[["top", "right"]].set_visible(False)
 
@@ -48,7 +45,7 @@ def main() -> None:
     output, names, *panels = sys.argv[1:]
     pyplot.rcParams["svg.fonttype"] = "none"
     figure, grid = pyplot.subplots(
-        len(panels), figsize=(8, 2.4 * len(panels)), sharex=True, squeeze=False, layout="constrained"
+        len(panels), figsize=(10, 1.7 * len(panels)), sharex=True, squeeze=False, layout="constrained"
     )
     for (axes,), panel in zip(grid, panels, strict=True):
         title, _, path = panel.partition("=")
