@@ -51,7 +51,7 @@ Commits then waited while a large range was rewritten, so they now merge their d
 | Before; 3 nodes, from 200 MB | 25 | 87-166 | 0.15-0.30 | 3,700-7,000 | 62-84 | 65, from minute 10 | 0.7-1.2 |
 | After; 4 nodes, from 2 MB | 26 | 186-250 | 0.18-0.58 | 850-1,170 | 40-54 | 36, from minute 20 | 0.6-1.1 |
 
-Both tables were exact. etcd's file stops growing once the rate of commits is steady. **The 99th percentile rose for 24 minutes and then fell back,** and why is unknown. A whole hour has not been run.
+Both tables were exact. etcd's file stops growing once the rate of commits is steady. **The 99th percentile rose for 24 minutes and then fell back,** and why is unknown. [A whole hour](timing-every-feature.md#an-hour-of-appends) was run later.
 
 ## OutbackCDX
 
