@@ -10,4 +10,7 @@ Found by a tester, a model, that tried the fixes.
 
 **What that left.** [Another `cat` of long keys](lost-readers-hold-up-cat.md) still waited.
 
+**It came back before 0.8.0.** A read of a range's last key began to set `to`, which the node took as the sign of a look-up. So transfers of ranges with one key took the look-ups' room.
+The case mostly held, since lost readers are given up after 5 s: four runs waited 2.3, 2.5, 2.5 and 5.8 s. A look-up is now a read that names both bounds, and four runs waited 0.1 s at most.
+
 **Test.** The case `lost-readers-hold-reply-room`.

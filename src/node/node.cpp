@@ -29,9 +29,11 @@ bool is_read(const pb::Request& request) {
          request.has_list_tables() || request.has_get_status();
 }
 
+// A look-up names both of its bounds. `to` alone is no sign of one: a transfer sets it for a range's last
+// key.
 bool is_transfer(const pb::Request& request) {
-  return request.has_read_keys() || request.has_read_changes() ||
-         (request.has_read_blocks() && !request.read_blocks().has_to());
+  const bool is_look_up = request.read_blocks().has_key() && request.read_blocks().has_to();
+  return request.has_read_keys() || request.has_read_changes() || (request.has_read_blocks() && !is_look_up);
 }
 
 }  // namespace
