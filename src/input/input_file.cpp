@@ -38,7 +38,7 @@ InputFile InputFile::duplicate() const {
   return copy;
 }
 
-void InputFile::fix_state(std::optional<FileState> state) {
+void InputFile::fix_state(std::optional<FileState> state, bool may_watch) {
   if (object_ || state_) return;
   state_ = state ? state : state_of(descriptor());
   if (!state_) return;
@@ -47,7 +47,8 @@ void InputFile::fix_state(std::optional<FileState> state) {
   mapped_writes_ = find_mapped_writes(descriptor());
   // Ending a watch can take the kernel as long as reading so much again.
   constexpr uint64_t kLeastWatchedBytes = 16 << 20;
-  if (may_change_unseen() && size() >= kLeastWatchedBytes) writers_ = WriterWatch::start(descriptor());
+  if (may_watch && may_change_unseen() && size() >= kLeastWatchedBytes)
+    writers_ = WriterWatch::start(descriptor());
   check_unchanged();
 }
 

@@ -31,7 +31,7 @@ class InputFile {
 
   // Binds a regular file to one state: the given one, or else the present one, unless it is bound already.
   // Throws kBadInput if it has another. An object needs none of this: each read names its version.
-  void fix_state(std::optional<FileState> state = std::nullopt);
+  void fix_state(std::optional<FileState> state = std::nullopt, bool may_watch = true);
   // For whoever has read what it needs. Throws kBadInput if the file has left that state, and
   // kFailed if an object was damaged on its way.
   void check_unchanged() const;

@@ -99,6 +99,20 @@ TEST_F(OneStateTest, ALargeFileOnTmpfsIsWatchedInsteadOfReadTwice) {
   expect_refusal("opened for writing", [&] { twin.check_unchanged(); });
 }
 
+TEST_F(OneStateTest, AnUnwatchedFileOnTmpfsIsStillBoundToItsListedState) {
+  const Path path = fmt::format("/dev/shm/prefixsort-test-unwatched-{}", ::getpid());
+  File::create(path).write_at(16 << 20, "\n");
+  const Listing files({path.native()}, {path.parent_path()}, folder_);
+  files.for_each([&](const ListedFile& listed) {
+    const InputFile file = files.open_unwatched(listed);
+    EXPECT_EQ(file.needs_second_read(), file.may_change_unseen());
+    fs::resize_file(path, 17 << 20);
+    expect_refusal("changed", [&] { files.open_unwatched(listed); });
+  });
+  EXPECT_EQ(files.files(), 1);
+  fs::remove(path);
+}
+
 TEST_F(OneStateTest, AFileIsListedOnceUnderAllItsNames) {
   fs::create_hard_link(write("day/a", "a\n"), folder_ / "day/b");
   write("day/copy", "a\n");

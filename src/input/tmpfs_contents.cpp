@@ -29,11 +29,11 @@ uint64_t stripe_checksum(const Listing& files, uint64_t stripe, size_t stripes,
     const uint64_t begin = std::clamp(stripe * width, start, passed_bytes) - start;
     const uint64_t end = std::clamp((stripe + 1) * width, start, passed_bytes) - start;
     if (begin == end) return;
-    const InputPiece piece = files.open({file});
+    const InputFile opened = files.open_unwatched(file);
     for (uint64_t at = begin; at < end; at += bytes.size()) {
       check();
       bytes.resize(std::min(kStepBytes, end - at));
-      piece.file.read_at(at, bytes.data(), bytes.size());
+      opened.read_at(at, bytes.data(), bytes.size());
       sum = checksum(bytes, sum);
     }
   });
@@ -76,7 +76,7 @@ bool stripes_match(const Listing& on_tmpfs, std::span<const uint64_t> checksums,
       // A reader looks at the byte before its piece, and finishes its last line or a compressed file.
       const bool takes_all =
           piece->end >= file.bytes ||
-          (piece->begin == 0 && on_tmpfs.open(*piece).file.compression() != Compression::kNone);
+          (piece->begin == 0 && on_tmpfs.open_unwatched(piece->file).compression() != Compression::kNone);
       const uint64_t first = start + std::max<uint64_t>(piece->begin, 1) - 1;
       const uint64_t last =
           start + (takes_all ? file.bytes : std::min(file.bytes, piece->end + kMaxKeyBytes));

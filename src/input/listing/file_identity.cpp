@@ -85,8 +85,8 @@ ListedFile FileIdentifier::identify(ListedFile file) {
   try {
     const DiskCall call(Storage::kInput);
     const uint64_t size = std::min<uint64_t>(4096, file.bytes);
-    const InputPiece piece = files_.open({file});
-    file.ends = checksum(piece.file.read_at(0, size) + piece.file.read_at(file.bytes - size, size));
+    const InputFile opened = files_.open_unwatched(file);
+    file.ends = checksum(opened.read_at(0, size) + opened.read_at(file.bytes - size, size));
     std::error_code gone;
     file.real_path = checksum(std::filesystem::canonical(file.path, gone).native());
   } catch (const Error& error) {

@@ -108,11 +108,12 @@ struct Listing::State {
     return {file.bytes, file.modified_ns, may_be_copy ? now->changed_ns : file.changed_ns, seen_us};
   }
 
-  InputFile open_unchanged(const ListedFile& expected) const {
+  InputFile open_unchanged(const ListedFile& expected, bool may_watch) const {
     if (is_s3_url(expected.path))
       return InputFile(S3Object{S3Url::parse(expected.path), expected.bytes, expected.etag});
     InputFile file = roots.open(expected.path);
-    file.fix_state(listed_state(expected, copied_by_ns == 0 ? std::nullopt : state_of(file.descriptor())));
+    file.fix_state(listed_state(expected, copied_by_ns == 0 ? std::nullopt : state_of(file.descriptor())),
+                   may_watch);
     return file;
   }
 };
@@ -275,10 +276,14 @@ ListedPieces Listing::pieces(const std::vector<uint32_t>& numbers, uint32_t coun
 }
 
 InputPiece Listing::open(const ListedPiece& piece) const {
-  return {.file = state_->open_unchanged(piece.file),
+  return {.file = state_->open_unchanged(piece.file, true),
           .begin = piece.begin,
           .end = piece.end,
           .position = piece.file.position};
+}
+
+InputFile Listing::open_unwatched(const ListedFile& file) const {
+  return state_->open_unchanged(file, false);
 }
 
 InputPieces Listing::shares(const std::vector<uint32_t>& numbers, uint32_t count) const {

@@ -69,6 +69,9 @@ class Listing {
   // The same pieces, not yet opened.
   ListedPieces pieces(const std::vector<uint32_t>& numbers, uint32_t count) const;
   InputPiece open(const ListedPiece& piece) const;
+  // For a caller that will not ask the open file whether it has changed. It is spared a `WriterWatch`, whose
+  // end may keep it waiting for some 15 ms.
+  InputFile open_unwatched(const ListedFile& file) const;
   // Throws kBadInput, naming the first few, if files in these shares have changed since they were listed.
   // Objects need no such check: each read names their version.
   void check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const;

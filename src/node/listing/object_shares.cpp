@@ -23,7 +23,7 @@ void note_object_shares(const Listing& files, const pb::SortSplits& command, con
     const ListedFile& file = piece->file;
     if (piece->is_whole()) continue;
     const bool is_object = is_s3_url(file.path);
-    if (!is_object && (command.input_kind() != pb::INPUT_LOCAL || !may_blend(files.open(*piece).file)))
+    if (!is_object && (command.input_kind() != pb::INPUT_LOCAL || !may_blend(files.open_unwatched(file))))
       continue;
     pb::ObjectShare& share = (*metadata.mutable_object_shares())[file.position];
     share.set_bytes(share.bytes() + std::min(piece->end, file.bytes) - piece->begin);
