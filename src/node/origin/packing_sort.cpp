@@ -110,9 +110,6 @@ bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineRea
   if (command.later_night() || command.has_removals() || sizes.all_bytes * kMostExpansion < kLeastBytes)
     return false;
   const std::string_view first_lines = input.peek();
-  // A compressed file of several nodes' shares falls to one node, and one thread unpacks it. Runs are sorted
-  // meanwhile, and buckets only afterwards. See journal/sharing-input.md.
-  if (input.expansion() > 1 && sizes.file_bytes >= 2 * sizes.all_bytes) return false;
   const auto text_bytes = [&](uint64_t stored) {
     return static_cast<uint64_t>(static_cast<double>(stored) * input.expansion());
   };
