@@ -122,8 +122,11 @@ bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineRea
 }
 
 Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
-                     uint64_t expected_bytes,
+                     const InputSizes& sizes,
                      const std::function<pb::SourceMetadata(const Totals&)>& describe) {
+  // A compressed file is read whole, whatever the node's share. Buckets made for less would be dealt again.
+  const uint64_t expected_bytes =
+      input.expansion() > 1 ? std::max(sizes.all_bytes, sizes.file_bytes) : sizes.all_bytes;
   KeySampler sampler(node.limits.sample_bytes);
   SampleSorter::Options options = sorter_options(node, task, expected_bytes, input.expansion());
   // The sample's steps are so short that it has nearly every long key.

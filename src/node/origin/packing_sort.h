@@ -24,7 +24,7 @@ struct TooManyLongKeys : std::exception {};
 // plan, while owners pull from it. `describe` is called once all input is read, and gives the source's
 // metadata. The caller holds the sort's memory. It may throw TooManyLongKeys, but only before `describe`.
 Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& task, LineReader& input,
-                     uint64_t expected_bytes,
+                     const InputSizes& sizes,
                      const std::function<pb::SourceMetadata(const Totals&)>& describe);
 
 }  // namespace prefixsort

@@ -218,9 +218,9 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   };
   const uint64_t file_bytes =
       files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : expected_bytes;
-  if (!sieve && !is_small && !task.has_long_keys &&
-      should_pack(command, {expected_bytes, file_bytes, terms.memory_bytes}, input)) {
-    return keep_hashes(sort_and_pack(node, name, task, input, expected_bytes, [&](const Totals& totals) {
+  const InputSizes sizes{expected_bytes, file_bytes, terms.memory_bytes};
+  if (!sieve && !is_small && !task.has_long_keys && should_pack(command, sizes, input)) {
+    return keep_hashes(sort_and_pack(node, name, task, input, sizes, [&](const Totals& totals) {
       vouch(totals, metadata);
       describe(totals);
       return metadata;
