@@ -34,6 +34,27 @@ Shared gzip took 1.2 times as long as local gzip, and is now level with it. Infl
 S3 takes 1.5 times as long as local input, MinIO's own CPU included, and these runs show no gain in time from the fewer downloads. A bare download was not timed. **MD5 is 14% of the nodes' CPU,** and has no quicker form for one stream.
 So an object over 16 MiB is now checked by its CRC if it has one. The CRCs took one byte at a step, and now take sixteen, or use libdeflate. That was not timed, as these objects had no CRC.
 
+## Two losses against 0.7.0
+
+On a quiet machine `--shared` gave 604 MB/s against 0.7.0's 777, and one shared gzip file 159 against 212, with no more CPU. The list's fixed delays were suspected, but files on a disk were listed in 20 ms.
+
+- **Closing an inotify watch waits for up to 20 ms.** Every opening of a large file on tmpfs began a watch, and the stripes' checksums open a file once for each stripe, though they never ask the watch.
+  They now open it without one, as do the looks at a local file's ends and compression. Readers keep theirs.
+- **The node with the one compressed file expected a quarter of it,** and made its buckets for that. By the code, buckets that outgrow a chunk are dealt again one at a time, and four threads were indeed no quicker than one.
+  It now expects at least a mean file. Where sizes differ widely, that is still too little.
+
+Seconds to commit for 1,000 MiB of `urls` on tmpfs, on four nodes of four cores. The builds took turns, at a load of about 100 on 32 cores, so compare within a row. Median and range of three.
+
+| Input | 0.7.0 | Before | No idle watches | And buckets for the whole file |
+|---|---|---|---|---|
+| 32 files | 2.23 (2.20-2.33) | 2.92 (2.77-3.12) | 2.01 (1.85-2.03) | 2.02 (1.97-2.11) |
+| Of that, listing | | 0.98 | 0.29 | 0.31 |
+| One gzip file | 7.4 (7.1-7.7) | 8.9 (8.7-11.8) | 8.6 (8.4-10.4) | 6.3 (6.3-8.3) |
+
+At a load of 180 the 32 files took 5 to 6.5 s with every build. Nodes of one thread gain nothing from the second change: 8.8 s (8.0-9.3) against 8.9 (7.6-8.9).
+
+The first guess for gzip was that sorting no longer overlaps inflating. Merged runs for such a file (1f0514f2) took 8.9 s against 10.5, but the right estimate took 6.8 in the same turns. On one thread they took 7.8 s against 6.6.
+
 ## Not built
 
 - **One download of a cut object,** by cutting where its parts end and joining their hashes. An object that was uploaded whole has no parts.
