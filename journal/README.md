@@ -160,6 +160,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The fixes after 0.6.0, timed beside it |
 | [releases](releases.md) | The commit of each release, and of the first working version |
+| [release-0.8.0](release-0.8.0.md) | Release 0.8.0 beside 0.7.0, Spark and DuckDB, and which targets it meets |
 | [release-0.6.0](release-0.6.0.md) | Release 0.6.0 beside 0.4.0, and which targets it meets |
 | [release-0.5.0](release-0.5.0.md) | Release 0.5.0 beside 0.4.0, and which targets it meets |
 | [release-0.4.0](release-0.4.0.md) | Release 0.4.0 beside 0.3.0, and which targets it meets |
