@@ -25,7 +25,7 @@ In the first three, about half of the samples were on gathers. A quarter of the 
 | Change | Without | With | Kept |
 |---|---|---|---|
 | The merge fetches each input's fields ahead | 4.42, 4.74, 3.99 | 3.81, 3.92, 3.69 | Yes |
-| A large block first fetches the model's tables | 4.61, 3.71, 4.20 | 4.01, 3.88, 3.79 | Yes |
+| A large block first fetches the model's tables | 4.61, 3.71, 4.20 | 4.01, 3.88, 3.79 | No. It is 1e2d6181, and [gained nothing on a quiet machine](release-0.8.0.md) |
 | The packer gathers three letters of a lane at once | 4.15, 4.43, 4.45 | 4.17, 4.38, 4.45 | Yes. Those gathers fell from 17% of the lanes' packer to under 3%, which this is too coarse to show |
 | Recovery files have large blocks; 4 origins | 5.00, 4.63, 4.38 | 4.75, 4.53, 4.33 | Yes. They are also 1 to 3% smaller |
 | The packer fetches its tables again after four small blocks | 4.57, 3.41, 4.06 | 4.40, 3.34, 4.00 | No. By estimate it costs as much where the cache holds them |
@@ -36,7 +36,7 @@ In the first three, about half of the samples were on gathers. A quarter of the 
 | At most 16 states for LCPs | 4.23, 4.60, 4.69 | 4.22, 4.63, 4.70 | No |
 | The automata learn from three times the text | 4.14, 4.39, 3.62 | 4.30, 4.41, 3.73 | No. It sends 0.2% less |
 
-In single runs of `build/origin_cpu`, sorting and packing took 2.66 s a GB. It took 2.56 with the lanes' tables fetched, 2.61 with the words', and 2.59 with a loop for each of the word index's gathers. All three are kept.
+In single runs of `build/origin_cpu`, sorting and packing took 2.66 s a GB. It took 2.56 with the lanes' tables fetched, 2.61 with the words', and 2.59 with a loop for each of the word index's gathers. All three went with 1e2d6181.
 Buckets of a half or a quarter of the size gained nothing there, and dealing them took 7 and 24% longer.
 
 ## Together

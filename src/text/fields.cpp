@@ -61,9 +61,7 @@ inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
       store(hash_of_word(some), fields.hashes + at);
     }
     for (size_t at = first; at < end; at += kWidth)
-      store(lexicon.word_index.slot(cpu, load(fields.hashes + at)), fields.bodies + at);
-    for (size_t at = first; at < end; at += kWidth)
-      store(cpu.gather(bodies, load(fields.bodies + at)), fields.bodies + at);
+      store(cpu.gather(bodies, lexicon.word_index.slot(cpu, load(fields.hashes + at))), fields.bodies + at);
     for (size_t at = first; at < end; at += kWidth) {
       const Quarters& some = seen[at % kBatch / kWidth];
       const Quarters found = quarters_at(words, fields.bodies + at);
@@ -80,11 +78,7 @@ inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
 
 }  // namespace
 
-void find_words(const Fields& fields, const Lexicon& lexicon) {
-  fetch_table(lexicon.bodies, fields.count);
-  fetch_table(lexicon.words, fields.count);
-  run_on_vectors<look_up>(fields, lexicon);
-}
+void find_words(const Fields& fields, const Lexicon& lexicon) { run_on_vectors<look_up>(fields, lexicon); }
 
 Fields FieldFinder::find(std::string_view text, const Lexicon& lexicon) {
   const Cut cut = boundaries_.find(text);

@@ -241,8 +241,6 @@ inline size_t take_lanes(Vectors cpu, const Automata& automata, const Layout& la
 LaneCoder::Packed LaneCoder::put(const Automata& automata, const Letters& letters, std::string_view seeds) {
   const Layout layout(letters.counts);
   const size_t most = (layout.most_steps() + 8) * kLanes;
-  fetch_table(automata.moves, layout.letters * layout.lanes());
-  fetch_table(automata.values, layout.letters * layout.lanes());
   char* const start = packed_.make(most * Automata::kSlotBits / 8);
   return {{start, run_on_vectors<put_lanes>(automata, layout, letters, seeds, by_lane_.make(most / 2),
                                             by_step_.make(most), start)},
@@ -253,7 +251,6 @@ LaneCoder::Packed LaneCoder::take(const Automata& automata, std::string_view pac
                                   char* seeds) {
   const Layout layout(letters.counts);
   const size_t most = (layout.most_steps() + 8) * kLanes;
-  fetch_table(automata.steps, layout.letters * layout.lanes());
   const size_t bytes = run_on_vectors<take_lanes>(automata, layout, letters, seeds, packed,
                                                   reinterpret_cast<uint16_t*>(by_step_.make(most / 2)),
                                                   reinterpret_cast<uint16_t*>(by_lane_.make(most / 2)));

@@ -272,7 +272,6 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> room
   if (model.lexicon.has_copies || !model.phrases.empty() || room.size() >= kMostSegmentBytes ||
       3 * fields > room.size())
     kept = nullptr;
-  fetch_table(model.lexicon.words, fields);
   if (kept != nullptr) kept->extend(fields);
   const auto [text_bytes, plain_bytes] =
       run_on_vectors<build>(model.lexicon, letters, std::string_view(plain, packed.rest().end()), room,

@@ -5,7 +5,6 @@
 
 #include <array>
 #include <span>
-#include <vector>
 
 #include "base/cpu.h"
 #include "text/bits.h"
@@ -92,16 +91,6 @@ inline void expand(uint16_t mask, Vector& all) {
 }  // namespace avx2
 #pragma clang attribute pop
 #endif
-
-// A gather waits for the slowest of its loads, and other work has pushed a table's rarer lines out of the
-// core's cache. So a large block, which will need most of them, first asks for all.
-template <typename Element>
-void fetch_table(const std::vector<Element>& table, size_t look_ups) {
-  constexpr size_t kLeastLookUps = 2048;
-  constexpr size_t kLineElements = 64 / sizeof(Element);
-  if (look_ups < kLeastLookUps || table.size() / kLineElements > 2 * look_ups) return;
-  for (size_t at = 0; at < table.size(); at += kLineElements) __builtin_prefetch(&table[at], 0, 2);
-}
 
 #pragma clang attribute push(__attribute__((always_inline)), apply_to = function)
 
