@@ -144,6 +144,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [checking-the-new-night](checking-the-new-night.md) | The promises under faults, on packed runs, stages, tiers and bundles |
 | [checking-reads-and-appends](checking-reads-and-appends.md) | The promises under faults, on leased reads, appends, tokens and views |
 | [timing-every-feature](timing-every-feature.md) | Every feature beside 0.7.0 on untuned lines, quicker CDX scans, and an hour of appends |
+| [checking-the-release](checking-the-release.md) | The promises of 0.8.0 against an exact model, and the runs of that release |
 | [reliable-tests](reliable-tests.md) | Tests that do not depend on the machine's load |
 | [limits](limits.md) | Trying to break the limits on size, skew, memory and bytes |
 | [thousand-nodes](thousand-nodes.md) | What grew with the square of the cluster, among a thousand processes |

@@ -824,3 +824,7 @@ On a build of 8eead23, seeds 1 to 1,000 and all 546 directed cases passed, `sift
 80079ff then changed when a node sifts, and on it only the 152 `sifted_*` cases were run, once each, and passed.
 Reading the fix showed no way to a wrong key, past the byte bound or to a commit with one copy, though the scheduler no longer refuses sifted sources under a plan without a base, which leaves that to the sums at the commit.
 `SendWindow.ABurstIsNotTakenForTheLinksSpeed` again requires exactly 64 KiB.
+
+## The check of 0.8.0
+
+It has [an entry of its own](checking-the-release.md).

@@ -1,0 +1,97 @@
+# The check of 0.8.0
+
+A model that wrote none of the product listed what the brief and the manual promise, recorded what clients sent and got back while nodes failed, and held the record against each promise.
+All runs shared one machine of 32 cores, whose load average was mostly between 80 and 220.
+
+## What earlier checks left open
+
+The [crawlers' seeds](checking-reads-and-appends.md) know only whether each post is there. They cannot say what a table holds after a restore or a deletion, never race an append with a guard that must notice it,
+and lose power only once the writers have stopped. No case ran `diff`, a view's pages or a restore's takedowns under random faults.
+
+So in `clerks_*`, three clerks each make every kind of change to two tables and their view, one after another, which makes the contents exact. Readers use every route on every node meanwhile, and each
+read must equal a state that it may have met, and no older one than an earlier read saw. Eight rounds of overlapping faults strike 4 to 8 nodes. Then all power fails and the leader's machine is destroyed while the clerks write, and they go on without it.
+
+## The promises
+
+*Seeds* are the plain ones. [The harness's page](../tests/faults/README.md) has the older promises case by case.
+
+| Promise | Checked by |
+|---|---|
+| A commit is on two machines, and is exactly the input, in order across its parts | Seeds, each ending with no power, no input and one machine destroyed |
+| No read is partial, uncommitted or stale; one that fails has printed a correct beginning | Seeds, `leased_*`, `clerks_*` |
+| A job has one verdict, outlives its client and leader, and acts once under its id | Seeds, `versions_*` |
+| Reports have exact keys, D and bytes; sorting stays within the bound; nodes stay within `--memory` | Every job of the seeds, `audit_*`. The clerks' own jobs are not held to this |
+| Reads and jobs on shared input succeed with one machine at fault | Every third seed and clerks' seed, `lasting_*` |
+| Copies are repaired, rot is found, racks are kept apart, and no old or empty disk undoes a commit | Seeds, `scrub_*`, `rack_*`, `catalogue_*` |
+| A later night equals `--from-scratch`, and merged deltas lose nothing | `night_*`, `sifted_*`, `tiered_*`, `clerks_*` |
+| An append is atomic, durable and visible once confirmed | `append_*`, `crawled_*`, `clerks_*` |
+| Its id acts once, also by three routes at once, and is refused exactly if its lines were discarded | `clerks_*` |
+| No `submit`, `restore` or `rollback` drops appended lines by default, even if the append races a `submit` or `restore` | `clerks_*` |
+| Versions count on, each kept one stays the same, and a plain `rollback` takes the one before | Seeds, `clerks_*` |
+| A takedown hides its keys on every route and in every version, and outlasts `rm`. A `submit` drops them, and a `merge`, append or restore keeps them for a `lift` | `tended_*`, `clerks_*` |
+| A view gives each key as often as the table that has it most, less all their takedowns: by `cat`, `export`, look-ups, pages and resume keys | `view_*`, `clerks_*` |
+| Reads go on without the leader or etcd | `leased_reads_outlive_etcd*` |
+| A reader keeps its version, even if that is removed | By hand: `cat`, `diff` and a view's download, held for a minute across `rm` and a fault at the leader |
+| `diff` and `/changes` give exactly the changes, less what either version hides | `diff_*`, `clerks_*` |
+| An `ETag` never stands for two answers | `clerks_*` |
+| No node accepts a revoked token, or refuses a valid one | `token_*`, `crawled_*`, `clerks_*` |
+| `/outback` stores a repeated line once, and `/delete` removes captures | `clerks_*`. **Broken, and mended** |
+| A backup is whole or absent, and a restore gives its keys and adds the newest backup's takedowns | `backup_*`, `clerks_*` |
+| What 0.7.0 stored opens whole | By hand: clerks whose first 18 changes were made by 0.7.0 |
+
+## The bug
+
+`POST /outback/COLLECTION/delete` looked for its lines as a reader does. So it passed over those under a takedown, answered that they were deleted, and a `lift` brought them back.
+It was suspected from the code, and `clerks_04` met it. 7a8d85f0 mends it, with a test in `tests/test_outback.py` that failed before.
+
+## Runs
+
+Each ran once on each build. Seed 217 and `clerks_27` ran once more after their corrections, and passed.
+
+| Build | Runs | Passed |
+|---|---|---|
+| e952bcb9 | All directed cases | 715 of 715 |
+| e952bcb9 | Seeds 1 to 500 | 499 of 500 |
+| 5f820457 | Seeds 501 to 1,000 | 500 of 500 |
+| 7a8d85f0 | `clerks_07`, `clerks_20` to `48` | 29 of 30 |
+| 7a8d85f0 | Three each of `clerks_*` and `crawled_*` on 20 nodes, which share cached views | 6 of 6 |
+| b6375111 | `clerks_*` with `PREFIXSORT_HASTE=10` | 12 of 12 |
+| b6375111 | `2001-2010 --nodes 4 --job-kib 90000 --shapes url capture twin` | 10 of 10 |
+| 5f820457 | Clerks after 0.7.0; clerks with empty, repeated, binary and 70 KB keys | 9 of 9; 10 of 10 |
+| 1e010931 | Held readers; the directed cases nearest to the changes since e952bcb9 | 4 of 4; 223 of 223 |
+| 4da3622c | Directed cases, stopped for a newer build | 139 of 139 |
+
+The runs by hand used changed copies of the harness, which are not kept.
+
+Both failures were the tests'. Another model read both corrections, and found them as strict.
+
+- **Seed 217.** A client was killed while its request was on its way. The retry began an upload, gave way to the first job, and named both. The harness took the cancelled upload for the job, and so saw two commits. It now follows the job that is named last.
+- **`clerks_27`.** In a `diff` of two tables, the model hid one's keys under a takedown that the other's version had left out. Such a version hides nothing, and `cat` shows those keys anyway.
+
+Before that, drafts of the clerks failed ten times by mistakes of their own, such as an option that does not exist and a refusal that they did not expect.
+
+The clerks caught all three bugs that were planted for them: a stale cached view, a `diff` that shows hidden keys, and a guard that is checked only on arrival. The first seed missed the last one, so it now has nine.
+
+## After the last fixes
+
+| Build | Runs | Passed |
+|---|---|---|
+| adc6fed4 | All directed cases, the 48 clerks' among them | **767 of 768** |
+| adc6fed4 | Seed 1 | 1 of 1 |
+| 79a62c92 | Four clerks' seeds; seeds 1 to 66 | 4 of 4; 66 of 66 |
+| 04bf2d77 | Directed cases for input, overlapped sorts, chains of nights, captures and appends, and nine clerks' seeds | 90 of 90 |
+| 04bf2d77 | Seeds 1 to 123 | 123 of 123 |
+
+**`leased_cut_off_on_three` failed, and the product is at fault.** One of three machines was cut off 1.8 s after another had returned, when a write still needed both of the first two. So `rm` waited for a leader, and failed after 30 s.
+That is a [known issue](../docs/known-issues.md). It lost nothing.
+
+Time ran out before the other seeds. The thousand above were split between two earlier builds, and the last build had only the runs that are listed for it. It changed how input on tmpfs is watched and how a sort sizes its buckets, and took out a prefetch.
+
+## Not checked
+
+- More than 26 nodes, real machines, real disks or power cuts. etcd's own writes pass the harness's shim.
+- Clocks that jump, drift or freeze, and machines restored with their memory.
+- Clerks on three machines, on S3, or with two changes to one table at once, other than an append and its rival.
+- How long appends take under faults, and ids that are older than ten minutes.
+- The CDX server's filters, HTTP's limits, the rights of tokens, rotation of secrets, input formats and the one-machine sort. They have tests without faults.
+- The [known issues](../docs/known-issues.md), which these runs do not aim at.
