@@ -3,13 +3,14 @@
 The targets are set against 0.7.0 (d97f544). The two ran in turns on the same keys, three times each, on virtual machines that ran nothing else: 32 cores of AMD EPYC, on shared hosts.
 [docs/performance.md](../docs/performance.md) has the method and the medians. Keys come from `prefixsort gen`, with seeds that no earlier run had used. No real lines were timed here.
 
-There were three series, each on a fresh machine. Compare within a series only: the same look-up took 410 µs with 0.7.0 in the first, and 373 in the third.
+There were four series, each on a fresh machine. Compare within a series only: the same look-up took 410 µs with 0.7.0 in the first, and 373 in the third.
 
 | Series | Commit | Seeds | What |
 |---|---|---|---|
 | 1 | e952bcb9 | 8101, 8102 | Waits of look-ups, deltas and takedowns, seeks, small merges, RocksDB |
 | 2 | e952bcb9 | 8201 to 8204 | Spark, DuckDB, the first working commit; S3, one gzip file, a client's file, HTTP |
 | 3 | 93203a51 | 8301 to 8309 | First nights, CPU of look-ups, appends, 32 local and shared files, the ways out, a million files |
+| 4 | 04bf2d77 | 8401 | Local and shared files, after [two fixes](sharing-input.md#two-losses-against-070) |
 
 ## The targets
 
@@ -19,7 +20,7 @@ There were three series, each on a fresh machine. Compare within a series only: 
 | T2, half the time, at no more bytes | **Met in one case of four.** At 1 Gbit/s, 1.16 on URLs and 0.64 on captures. At 4×8, 0.73 and 0.47. Bytes are 0.77 to 0.88 |
 | T3, half the CPU to commit, and 0.4 until mirrored | **Missed**: 0.98 to 1.20 and 0.86 to 0.95 on URLs; 0.64 to 0.70 and 0.48 to 0.58 on captures |
 | T4, 0.75 of the disk | **Met.** With kept hashes, 0.76 on URLs and 0.58 on captures. Less their 16 bytes a key, URLs come to 0.65 |
-| T5, 1.2 times local input | **Met** by local gzip (1.02), S3 (1.03) and gzip from S3 (1.08). **Missed** by `--shared`: 1.57, where 0.7.0 has 1.38 |
+| T5, 1.2 times local input | **Met** by local gzip (1.02), S3 (1.03) and gzip from S3 (1.08). `--shared` missed it in series 3, with 1.57 for 0.7.0's 1.38, and met it in series 4: 1.07. Local input was slower there, at 830 MB/s (826-931) for 0.7.0's 948 (940-1,017) |
 | T6, no slower | **Met** by the clock: `cat` is 2.2 times as fast, `export` 1.1 to 1.5 times, and `sort` the same. Their CPU was not measured |
 | D1, one line in 4 MB and 0.2 s | **Met**: 0.1 MB and 0.07 s, at 1 and 4 GB |
 | D2, 30 µs a key | **Met**: 12 µs at 4 GB, for 0.7.0's 35, and 21 at 1 GB in one run. At 4 GB it reads 197 MB, for 3,022 |
@@ -61,6 +62,6 @@ The first working commit, b1693b6e, ran twice on the same URLs with its own rig,
 
 - **Fetching a model's tables before a large block** (1e2d6181) gains nothing on a quiet machine. With it reverted, in the same turns as the second row above, URLs took 5.71, 5.59 and 5.72 s, and 84 s of CPU to commit for 85.
 - **Series 2's times for the ways out and a million files were dropped.** The host starved the machine's processors, `sort` fell from 2.3 to 0.8 GB/s with either release, and both ran out of time. Series 3 repeated them.
-- **One gzip file** was not reached in series 3, so its figure is from series 2. The clusters of that stopped run may have idled beside the million files, for both releases alike.
+- **One gzip file** was not reached in series 3. The clusters of that stopped run may have idled beside the million files, for both releases alike.
 - **A million files** take 4.5 times as long as one file a node, and 8 times with 0.7.0. [Release 0.6.0](release-0.6.0.md) had 1.9 times, on another machine. The cause was not looked for.
 - The ways out were timed by hand: `cat` to `/dev/null`, and `export --parts 16` and `sort -o` to `/dev/shm`. Each `sort`, and the first round of the others, was compared with 0.7.0's sorted file. As zstd, `export` wrote 1.86 GB/s, for 1.61.
