@@ -51,6 +51,31 @@ def test_a_stream_keeps_what_others_write_to_it(tmp_path, name, opening, kept, h
     assert (tmp_path / "log").read_text() == f"{kept}{head}key\nfoot\n"
 
 
+@pytest.mark.parametrize("mode", ["w", "a", "a+"])
+def test_the_log_of_another_process_is_refused(tmp_path, mode):
+    with open(tmp_path / "log", mode) as log:
+        print("old", file=log, flush=True)
+        done = run("sort", "-o", f"/proc/{os.getpid()}/fd/{log.fileno()}", stdin=b"key\n", check=False)
+    assert (done.returncode, (tmp_path / "log").read_text()) == (2, "old\n")
+    assert b"another process" in done.stderr
+
+
+def test_an_empty_log_of_another_process_keeps_what_it_gains_during_the_sort(tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    with open(tmp_path / "log", "a") as log:
+        sort = subprocess.Popen([BINARY, "sort", "-u", pipe, "-o", f"/proc/{os.getpid()}/fd/{log.fileno()}"])
+        with open(pipe, "w") as keys:
+            keys.write("key\n" * 1_000_000)  # more than a pipe holds, so the sort has begun
+            print("head", file=log, flush=True)
+        assert sort.wait() == 0
+    assert (tmp_path / "log").read_text() == "head\nkey\n"
+
+
+def test_an_open_file_of_another_process_is_sorted_in_place(tmp_path):
+    (tmp_path / "file").write_text("b\na\n")
+    assert shell('exec 3<>file; "$0" sort file -o /proc/$$/fd/3; cat file', tmp_path) == b"a\nb\n"
+
+
 def test_an_open_file_that_is_partly_read_is_replaced_whole(tmp_path):
     (tmp_path / "file").write_text("head\nthe old keys\n")
     script = '{ read head <&3; echo key | "$0" sort -o /dev/fd/3; } 3<>file; cat file'

@@ -16,4 +16,8 @@ A descriptor that stands at the start of a file with contents, as after `3<>FILE
 
 **A tester's try at this fix.** The position alone was the wrong sign. After `read <&3`, output landed in the middle of `3<>FILE` and left its old end, with status 0. And `> log 2>> log` was taken for a file, so a report was refused.
 A descriptor now counts as a file if it is open for reading too, and stands before the end. Also, `--report /dev/fd/9` with no such descriptor wrote to one of the client's own, with status 0. It is refused before the job.
-`--report log >> log` and `--report /proc/$$/fd/1` are refused if the log has contents, where 0.7.0 erased it. `sort -o /proc/$$/fd/1` still replaces that file.
+`--report log >> log` and `--report /proc/$$/fd/1` are refused if the log has contents, where 0.7.0 erased it.
+
+**Another process's stream.** `sort -o /proc/$$/fd/1` still replaced the log, with status 0. If the log was empty at the start, the sort wrote over what it gained meanwhile.
+It now does as `--report` does: a file with contents is refused, unless it is an input, and an empty one is appended to. Always appending was not chosen, since after `> log` that process's next line would overwrite the output. That can still happen to an empty log.
+Four tests of `tests/test_sort_files.py`, with `another_process` in their names, failed before.

@@ -69,8 +69,15 @@ OutputFile::OutputFile(const Path& path, const Path& scratch, const FileNames& i
   // It stays relative, since the account may have no right to search the folders above.
   const Path target = follow_links("." / path);
   if (exists && (!S_ISREG(old.st_mode) || std::filesystem::is_symlink(target))) {
-    file_ = adopt(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path);
-    if (S_ISREG(old.st_mode) && old.st_size > 0) open_file_ = std::exchange(file_, File::temporary(scratch));
+    const bool overwrites = S_ISREG(old.st_mode) && old.st_size > 0;
+    std::error_code ignored;
+    if (overwrites && !is_input_ && !equivalent(target.parent_path(), "/proc/self/fd", ignored))
+      fail(Fault::kUsage, "{0} is an open file of another process, and not empty; to add to it, use >> {0}",
+           path.string());
+    // Others may write to an empty file while the sort runs.
+    const int appends = S_ISREG(old.st_mode) && !overwrites ? O_APPEND : 0;
+    file_ = adopt(::open(path.c_str(), O_WRONLY | O_CLOEXEC | appends), path);
+    if (overwrites) open_file_ = std::exchange(file_, File::temporary(scratch));
     return;
   }
   if (exists && ::faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) != 0) fail_to_write(path);

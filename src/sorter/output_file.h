@@ -12,7 +12,7 @@ namespace prefixsort {
 // Where sorted text goes. A regular file is written as a draft beside its final place and appears whole
 // or not at all. A stream (base/stream.h), a pipe or a device is written as it is. Any other open file that
 // is named through /dev/fd cannot be renamed, so its draft lies in `scratch`, and is copied over it at the
-// end.
+// end. One of another process may be its log, so it must be empty or among the inputs.
 class OutputFile {
  public:
   // An empty path is standard output. Symbolic links are followed, and stay. A file that is among the
