@@ -1,5 +1,6 @@
 #include "catalog/keepers/read_lease.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace prefixsort {
@@ -73,6 +74,67 @@ TEST(LeaseGrants, NameAnOpenedVersionUntilTheNextVisibleWriteIsSettled) {
   ASSERT_TRUE(grants.serve({}, {.is_unbroken = true}, 20'000, {8}).is_settled());
   follow(kNew, kNew, 20'100);
   EXPECT_EQ(follow({1, 3}, kNew, 20'200), (OpenedVersions{{8, 200}}));
+}
+
+// They start with `kOld` settled. The leader is on keeper 0.
+class ThreeKeepers {
+ public:
+  ThreeKeepers() {
+    for (const NodeId keeper : kAll) restart(keeper, 0);
+  }
+  void restart(NodeId keeper, int64_t now_ms) {
+    grants_[keeper] = std::make_unique<LeaseGrants>(now_ms);
+    lead({keeper}, kOld, kOld, now_ms);
+  }
+  // Returns the versions that the leader hears of.
+  OpenedVersions lead(const NodeSet& keepers, Stamp written, Stamp settled, int64_t now_ms) {
+    keeper::Request request;
+    request.set_epoch(settled.epoch);
+    request.set_settled(settled.sequence);
+    OpenedVersions heard;
+    for (const NodeId keeper : keepers) {
+      keeper::Answer answer;
+      answer.set_verified(true);
+      answer.set_config(config_);
+      set_stamp(answer.mutable_stamp(), written);
+      grants_[keeper]->follow(request, 0, answer, now_ms);
+      heard.insert(answer.opened_ago_ms().begin(), answer.opened_ago_ms().end());
+    }
+    return heard;
+  }
+  bool open_without_leader(uint64_t job, Stamp state, int64_t now_ms) {
+    KeeperAnswers answers;
+    for (const NodeId keeper : {1, 2})
+      answers[keeper] = grants_[keeper]->serve({}, {.is_unbroken = true}, now_ms, {job});
+    return vouch_for({{}, config_, state, state}, answers);
+  }
+
+ private:
+  static constexpr std::array<NodeId, 3> kAll = {0, 1, 2};
+  std::string config_ = majority_config(kAll).SerializeAsString();
+  std::array<std::unique_ptr<LeaseGrants>, kAll.size()> grants_;
+};
+
+TEST(KnownIssue, ALateLeaderHearsOfAnOpenedVersionAlthoughAKeeperRestarts) {
+  const auto hears = [](bool restarts) {
+    ThreeKeepers keepers;
+    EXPECT_TRUE(keepers.open_without_leader(7, kOld, 100));
+    if (restarts) keepers.restart(1, 200);
+    return keepers.lead({0, 1}, kNew, kOld, 300).contains(7);
+  };
+  EXPECT_TRUE(hears(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hears(true)), "hears");
+}
+
+TEST(KnownIssue, KeepersOpenATableAlthoughTheLeaderDiedBeforeItSettledAWrite) {
+  const auto opens = [](Stamp settled, int64_t now_ms) {
+    ThreeKeepers keepers;
+    keepers.lead({0, 1, 2}, kNew, settled, 100);
+    return keepers.open_without_leader(7, kOld, now_ms) || keepers.open_without_leader(8, kNew, now_ms);
+  };
+  EXPECT_TRUE(opens(kNew, 200));
+  EXPECT_TRUE(opens(kOld, 10'200));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens(kOld, 200 + kLeaseMs)), "opens");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "node/store/check_log.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -67,6 +68,13 @@ TEST_F(CheckLogTest, AClockThatGoesBackMakesNothingYounger) {
   EXPECT_FALSE(vouches());
   restart();
   EXPECT_FALSE(vouches());
+}
+
+TEST_F(CheckLogTest, KnownIssueTheTimeDownCountsAlthoughTheClockIsSetBack) {
+  wait(kLongestCheckPeriodMs);
+  wall_ms_ -= kCheckPeriodMs;
+  restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches()), "vouches");
 }
 
 TEST_F(CheckLogTest, ASuspendCounts) {
