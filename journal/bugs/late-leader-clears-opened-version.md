@@ -18,5 +18,6 @@ A reader that is out of the leader's reach for 30 s can still lose its version. 
 
 **Left.** A keeper forgets these notes when it restarts. If it was the only one that the quorums shared, the reader is unpinned until its first renewal, as before.
 The read then fails, and gives no wrong keys. A leader could pin every version when it sees a keeper restart, but each restart would then hold all removed tables on the disks.
+It was shown once on four machines: the leader refused calls while `cat` began, `cat` was paused, the other three nodes were restarted in turn, and the table was replaced. `cat` exited 1 after a right prefix, and 0 without the restarts. `read_lease_test.cpp` has it as an expected failure.
 
 A review found that a keeper also forgot the notes that it took while a write had been unsettled for over 10 s. It now keeps those for the next write.
