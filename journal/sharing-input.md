@@ -55,7 +55,7 @@ At a load of 180 the 32 files took 5 to 6.5 s with every build. Nodes of one thr
 
 On a quiet machine, in turns with 0.7.0, 32 files then gave 774 MB/s (742-790) against 744 (738-747), and one gzip file 247 (230-253) against 207 (179-208).
 
-The first guess for gzip was that sorting no longer overlaps inflating. Merged runs for such a file (1f0514f2) took 8.9 s against 10.5, but the right estimate took 6.8 in the same turns. On one thread they took 7.8 s against 6.6.
+The first guess for gzip was that sorting no longer overlaps inflating. Merged runs for such a file (6e38dcc4) took 8.9 s against 10.5, but the right estimate took 6.8 in the same turns. On one thread they took 7.8 s against 6.6.
 
 ## Not built
 
