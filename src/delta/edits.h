@@ -18,6 +18,7 @@ struct EditSums {
   uint64_t removed_bytes = 0;  // each key with an LF
   uint64_t added = 0;
 
+  uint64_t kept_ordinal() const { return kept; }
   uint64_t parent_ordinal() const { return kept + removed; }
   uint64_t ordinal() const { return kept + added; }
   bool operator==(const EditSums&) const = default;

@@ -275,6 +275,30 @@ TEST(RangeUpdate, DeltasOfManyRecordsMerge) {
   expect_every_way_to_read(nights.current(), keys, random);
 }
 
+TEST(SegmentSeeker, PlacesEveryKeyWhetherItIsHeldOrNot) {
+  std::mt19937_64 random(1);
+  const KeyCounts all = numbers(6'000);
+  KeyCounts keys = numbers(3'000);
+  Nights nights(keys);
+  for (int number = 0; number < 3; ++number) {
+    if (number == 1) std::erase_if(keys, [&](const auto&) { return random() % 6 == 0; });
+    for (const auto& [key, count] : all)
+      if (random() % 4 == 0) keys[key] += count;
+    nights.store_as_delta(keys, {}, true);
+    const Segment segment = nights.current();
+    EXPECT_GT(segment.top().records(Section::kOrder), 1);
+    SegmentSeeker seeker(segment);
+    uint64_t ordinal = 0;
+    for (const auto& [key, count] : all) {
+      const Ordinals place = seeker.ordinals_of(key);
+      ASSERT_EQ(place.begin, ordinal) << key;
+      ordinal += keys.contains(key) ? keys.at(key) : 0;
+      ASSERT_EQ(place.end, ordinal) << key;
+      if (random() % 16 == 0) seeker.ordinals_of(std::to_string(random() % all.size()));
+    }
+  }
+}
+
 TEST(SegmentCursor, KeepsItsDeltasAfterASeekHasFailed) {
   Nights nights(numbers(5000));
   nights.store_as_delta({{"5", 1}, {"6", 1}}, {}, true);

@@ -12,8 +12,7 @@ SegmentSeeker::SegmentSeeker(const Segment& segment)
 }
 
 Ordinals SegmentSeeker::ordinals_of(std::string_view key) {
-  const auto [begin, end] = own_->ordinals_of(key);
-  if (!parent_) return {begin, end};
+  if (!parent_) return own_->ordinals_of(key);
   const auto kept_below = [&](uint64_t ordinal) {
     if (!removes_keys_) return ordinal;
     edits_.seek(&EditSums::parent_ordinal, ordinal);
@@ -21,7 +20,18 @@ Ordinals SegmentSeeker::ordinals_of(std::string_view key) {
            edits_.before().removed;
   };
   const Ordinals below = parent_->ordinals_of(key);
-  return {begin + kept_below(below.begin), end + kept_below(below.end)};
+  const Ordinals kept{kept_below(below.begin), kept_below(below.end)};
+  const Ordinals own = own_ordinals_of(key, kept);
+  return {own.begin + kept.begin, own.end + kept.end};
+}
+
+// A delta seldom adds anything between the key's neighbours in its parent, and then the edits alone tell how
+// many of its keys come first.
+Ordinals SegmentSeeker::own_ordinals_of(std::string_view key, Ordinals kept) {
+  if (kept.begin == 0) return own_->ordinals_of(key);
+  edits_.seek(&EditSums::kept_ordinal, kept.begin - 1);
+  if (!edits_.is_past_end() && edits_.after().kept <= kept.end) return own_->ordinals_of(key);
+  return {edits_.before().added, edits_.before().added};
 }
 
 SegmentSeeker::Shares SegmentSeeker::shares_at(uint64_t ordinal) {

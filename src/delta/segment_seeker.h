@@ -26,6 +26,8 @@ class SegmentSeeker {
     bool is_own;  // the key at that ordinal
   };
   Shares shares_at(uint64_t ordinal);
+  // `kept` is the key's place among those that are kept of the parent.
+  Ordinals own_ordinals_of(std::string_view key, Ordinals kept);
 
   bool removes_keys_;
   std::unique_ptr<LayerSeeker> own_;
