@@ -53,6 +53,37 @@ Commits then waited while a large range was rewritten, so they now merge their d
 
 Both tables were exact. etcd's file stops growing once the rate of commits is steady. **The 99th percentile rose for 24 minutes and then fell back,** and why is unknown. [A whole hour](timing-every-feature.md#an-hour-of-appends) was run later.
 
+## Why a post grows dearer
+
+On 16 nodes and 500 MB, a group touches 175 ranges, with about a dozen keys for each. The profile is flat, and a third of it is system calls. Two things grow:
+
+- **Layers.** A new key cost a block of each. That went from 7% of the nodes' CPU to 16% within a minute.
+- **Ranges, on four nodes, it seems.** A group of 400 posts is too large there to count as tiny, so it may split ranges. Files went from 900 to 2,500, and a later post of 20 writers from 7 ms to 25. Ranges were not counted, and the rule was not changed.
+
+Most deltas add nothing between a key's neighbours in their parent. **Their edits then give its place, and no block is read.**
+
+The machine's 32 cores had a load of 30 to 150. Four runs of each build in turns varied by half, and showed nothing. So the two ran side by side. Every table was exact.
+
+| Turns of 20 writers, on a memory-backed disk | ms of CPU a post: before | After | Posts a second: before | After |
+|---|---|---|---|---|
+| 4 nodes, the first turn; four pairs | 11.5 (10.9-12.6) | 10.7 (10.3-11.6) | 122-213 | 127-214 |
+| The last, after 45,000 to 60,000 posts | 15.7 (15.1-16.6) | 14.0 (12.2-14.8) | 180 (172-188) | 191 (180-197) |
+| 16 nodes, the first turn; three pairs | 28.2 (24.7-31.1) | 29.1 (25.7-29.6) | 155 (154-159) | 155 (152-157) |
+| The last, after about 16,000 posts | 35.5 (33.5-35.9) | 33.7 (33.7-34.5) | 144 (143-152) | 151 (145-154) |
+
+    python3 -m bench.appends --nodes 4 --size 2M --writers 20 60 60 60 60 60 20 --seconds 30
+    python3 -m bench.appends --size 500M --writers 20 400 400 400 20 --seconds 8
+
+On four nodes it took less CPU in all 28 pairs of turns. On 16 the gain is within the noise, so **the target is still missed, and the cost still grows.**
+
+Seen in the profiles, and not tried:
+
+| Cost | Share of the nodes' CPU |
+|---|---|
+| Merging tiny deltas before commit, on both holders | 5 to 7% |
+| Waiting for and waking the C library's own locks, probably `malloc`'s | 2 to 6% |
+| `posix_fallocate`: a keeper's reserve grows with its log, and is allocated from its start each time. A real disk was not profiled | 1 to 3% |
+
 ## OutbackCDX
 
 Its queries are rewritten as the CDX server's, and the lines are worded anew, so seeks, views and takedowns come with no further code.
