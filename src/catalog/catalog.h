@@ -24,7 +24,8 @@ class Catalog {
     NodeId self = kNoNode;
     Path folder;             // for this node's records
     Meter* meter = nullptr;  // takes the bytes to and from etcd
-    // Sends a request to another node's `serve_peer`, with a time limit.
+    // Sends a request to another node's `serve_peer`, with a time limit. A poll, or one that is charged as
+    // `repeated`, may be raced over two connections and arrive twice.
     std::function<void(NodeId, std::string, Charge, Network::Callback)> call_peer;
   };
   struct Leader {

@@ -99,12 +99,32 @@ TEST(LostDisks, AKeeperThatAnswersPollsCanReplaceTheLeaderThoughACallToItFailed)
   auto term = cluster.elect(0);
   term->write(kAcknowledged, {});
   for (const NodeId node : {1, 2}) await_verified_keeper(cluster, node, term->epoch());
-  cluster.reached_only_by_polls = 1;
+  cluster.reached_only_by_spare = 1;
   std::this_thread::sleep_for(std::chrono::seconds(3));  // for some probes, which must leave no trace
   term.reset();
   cluster.stop_node(0);
-  cluster.reached_only_by_polls = kNoNode;
+  cluster.reached_only_by_spare = kNoNode;
   EXPECT_EQ(cluster.elect(2)->take_records(), kAcknowledged);
+}
+
+TEST(LostDisks, AReturnedKeeperCountsAgainWithoutItsUsualConnection) {
+  TestCluster cluster;
+  const auto state_of = [&](NodeId node) {
+    keeper::Answer answer;
+    answer.ParseFromString(cluster.node(node).serve_peer(""));
+    return answer;
+  };
+  const auto counts = [&] { return is_write_quorum(parse_config(state_of(0).config()), {0, 1}); };
+  const auto term = cluster.elect(0);
+  await_verified_keeper(cluster, 1, term->epoch());
+  cluster.stop_node(1);
+  await("the keeper to be on record as out", std::not_fn(counts));
+  term->write(kAcknowledged, {});
+  const Stamp missed = to_stamp(state_of(0).stamp());
+  cluster.reached_only_by_spare = 1;
+  cluster.start_node(1);
+  await("it to count again", counts);
+  EXPECT_GE(to_stamp(state_of(1).stamp()), missed);
 }
 
 TEST(LostDisks, SixKeepersOutvoteADiskThatWasRolledBackUnseen) {

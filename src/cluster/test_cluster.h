@@ -74,10 +74,10 @@ class TestCluster {
   }
 
   void start_node(NodeId node) {
-    const auto call_peer = [this](NodeId peer, std::string request, Charge, Network::Callback done) {
+    const auto call_peer = [this](NodeId peer, std::string request, Charge charge, Network::Callback done) {
       std::unique_lock lock(mutex_);
       Reply reply;
-      const bool is_lost = peer == reached_only_by_polls && !Catalog::is_poll(request);
+      const bool is_lost = peer == reached_only_by_spare && !charge.repeated && !Catalog::is_poll(request);
       if (const std::shared_ptr<Catalog> catalog = catalogs_[peer]; catalog && !is_lost) {
         reply.body = catalog->serve_peer(request);
       } else {
@@ -123,7 +123,7 @@ class TestCluster {
 
   ClusterFile file;
   Meter meter;
-  std::atomic<NodeId> reached_only_by_polls = kNoNode;
+  std::atomic<NodeId> reached_only_by_spare = kNoNode;
 
  private:
   static constexpr auto kEverything =

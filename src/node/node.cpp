@@ -47,7 +47,8 @@ Node::Node(AgreedConfig& agreed, const ClusterFile& cluster, NodeId id)
                 .call_peer =
                     [this](NodeId peer, std::string body, Charge charge, Network::Callback done) {
                       const int64_t timeout_ms = Catalog::time_limit_ms(body.size());
-                      const Lane lane = Catalog::is_poll(body) ? kSpareLane : Lane::kControl;
+                      const Lane lane =
+                          charge.repeated || Catalog::is_poll(body) ? kSpareLane : Lane::kControl;
                       pb::Request request;
                       request.set_catalog(std::move(body));
                       // Behind a range's keys, an answer can take longer than the leader waits for its

@@ -28,7 +28,14 @@ constexpr int64_t kOutOfReachMs = 10000;
 constexpr int64_t kExcusedMs = 25000;  // two calls that time out
 constexpr size_t kRecentBytes = size_t{1} << 20;
 constexpr size_t kRecentWrites = 256;
+constexpr size_t kRacedBytes = size_t{64} << 10;
 constexpr size_t kPageBytes = size_t{256} << 10;
+
+bool is_on_record_as_out(const keeper::Config& config, NodeId keeper) {
+  return std::ranges::any_of(config.rules(), [&](const keeper::Rule& rule) {
+    return !rule.required().empty() && std::ranges::count(rule.required(), keeper) == 0;
+  });
+}
 
 }  // namespace
 
@@ -260,15 +267,18 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
     return;
   }
   const std::optional<Stamp> stamp = follower.stamp;
+  // A cut leaves the usual connection in TCP's backoff for seconds after it has healed. So a keeper that has
+  // failed is only polled until it is back, and then calls to it are raced until it counts again.
+  const bool is_out = follower.failed || is_on_record_as_out(config_, keeper);
   if (stamp >= head_) {
     follower.progress_ms = steady_ms();
-    follower.failed = false;
+    if (std::exchange(follower.failed, false)) changed_.notify_all();
     // The lease is checked after the answer came, so no later leader can have confirmed a write before it.
     if (!follower.verified && lease_.holds()) {
       keeper::Request verify = new_request();
       verify.set_verify(follower.incarnation);
       lock.unlock();
-      const keeper::Answer answer = ask(keeper, verify);
+      const keeper::Answer answer = ask(keeper, verify, {.repeated = is_out});
       if (answer.verified() || answer.incarnation() != verify.verify()) return;
       lock.lock();
     }
@@ -284,10 +294,16 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
   const auto next =
       std::ranges::find_if(recent_, [&](const Write& write) { return write.previous == stamp; });
   const auto request = next == recent_.end() ? nullptr : next->request;
-  const Charge charge = request == recent_.back().request ? charge_ : Charge{};
+  Charge charge = request == recent_.back().request ? charge_ : Charge{};
+  // Only a write that a quorum already has, since the answer to a second copy may name no read leases.
+  charge.repeated =
+      is_out && request && stamp < durable_ && charge.job == 0 && next->size_bytes <= kRacedBytes;
+  const bool has_failed = follower.failed;
   lock.unlock();
   if (!std::exchange(known, true)) {
-    ask(keeper, new_request());
+    if (has_failed && !group_.await_return(keeper))
+      fail(Fault::kUnreachable, "keeper {} is still away", group_.name(keeper));
+    ask(keeper, new_request(), {.repeated = is_out});
   } else if (request == nullptr) {
     send_everything(keeper);
   } else if (ask(keeper, *request, charge).accepted()) {

@@ -8,6 +8,7 @@ namespace {
 // A poll takes the spare connection only once an earlier one is overdue. See net/spare_lane.h.
 constexpr int64_t kPollMs = 750;
 constexpr int kPolls = 3;
+constexpr std::chrono::milliseconds kReturnPollGap{200};
 constexpr int64_t kGraceMs = 50;
 constexpr std::chrono::milliseconds kLeaseCheckGap{25};
 
@@ -63,6 +64,21 @@ bool KeeperGroup::is_there(NodeId keeper) const {
     if (!round->answers.empty()) return true;
   }
   return false;
+}
+
+bool KeeperGroup::await_return(NodeId keeper) const {
+  keeper::Request request;
+  request.mutable_poll();
+  const auto round = std::make_shared<Round>(0);
+  std::unique_lock lock(round->mutex);
+  for (size_t polls = 0; round->open_calls == polls && lease_->holds();) {
+    round->open_calls = ++polls;
+    lock.unlock();
+    send(keeper, request.SerializeAsString(), {}, round);
+    lock.lock();
+    round->changed.wait_for(lock, kReturnPollGap, [&] { return round->open_calls < polls; });
+  }
+  return !round->answers.empty();
 }
 
 void KeeperGroup::send(NodeId keeper, std::string request, Charge charge,

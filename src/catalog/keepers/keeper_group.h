@@ -28,6 +28,8 @@ class KeeperGroup {
 
   // Whether it answers a poll within about two seconds. That needs neither its disk nor the usual connection.
   bool is_there(NodeId keeper) const;
+  // Polls it often, until any poll is answered or has failed. Returns whether one was answered.
+  bool await_return(NodeId keeper) const;
 
  private:
   struct Round;
