@@ -56,4 +56,4 @@ Now a node releases its calls to a silent relay if one of them no longer needs i
 None of four runs passed before this change, and three of four after it. The fourth had another cause, which is still open: the returned keeper was on record as out, and 1.8 s was too soon for it to count again.
 
 Two of four later runs failed so, on an overloaded machine. The leader and the returned keeper may not end that record by themselves: if the leader's machine then went back to a snapshot, it and the absent one would elect without their writes.
-Catching up over the spare connection might shorten the window, but cannot close it, and was not built. The case `returned-keeper-does-not-count-yet` forces the order.
+[Catching up over the spare connection](bugs/returned-keeper-does-not-count-yet.md) shortens the window, but cannot close it. The case `returned-keeper-does-not-count-yet` forces the order.

@@ -232,6 +232,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A merge with removals beside another table's night stopped the cluster](removal-list-deadlocks-serving.md)
 - [After resets, a job stood still on a sound network, and failed](resets-fail-small-job.md)
 - [A rolling restart and a drain fail a paused upload](restarts-drop-paused-load.md)
+- [A keeper that had returned from a cut took seconds to count again](returned-keeper-does-not-count-yet.md)
 - [A reset late in a slow read fails it](short-cut-fails-slow-read.md)
 - [A short pause of two nodes failed a `load` that was wholly stored](short-pause-fails-stored-load.md)
 - [A short pause of two nodes fails an upload that is wholly stored](short-pause-fails-stored-upload.md)
