@@ -63,3 +63,27 @@ By estimate, better caching could save a tenth of the job more. Half of the CPU 
 | Fresh pages | 2 MiB cost 1.6 ms in small pages, with giving them back. A huge page costs 0.1 ms, or 5.3 if the host has taken it away, as here. So the sort is right to give them up |
 | 80,000 thread switches in that job | Asking for whole packets while no reply queues for a link had 22% fewer, in one run. Not kept, as its price on thin links could not be timed here |
 | The general codec's contests with the model | About 1% |
+
+## Sixteen nodes at 1 Gbit/s
+
+There URLs [commit later than with 0.7.0](release-0.8.0.md#every-first-night). The cores are full, and the bytes need only 0.64 s of the links. Three small changes were tried, and **none gained**.
+
+The rig sorted 8.6 GB of seed 9521 with dd4b2b6e and with each change by itself, in turns. Answers were checked. The machine's other cores were busy, and the unchanged build's time moved by a fifth,
+so a gain of a few percent would not show. Captures and 100 Mbit/s were not timed.
+
+| Change | Seconds to commit | Median CPU s to commit | Bytes in all / N |
+|---|---|---|---|
+| None | 7.48, 6.77, 6.21 | 100 | 0.276 |
+| The model may take a 4,096th of a node's bytes, not a 512th, to spare the cache | 7.18, 7.07, 7.43 | 106 | 0.304 |
+| Four turns for each slot, not eight, so half as many ranges | 7.29, 7.13, 7.26 | 106 | 0.276 |
+| Recovery files try the light codec against the model, not the small one | 7.23, 7.35, 6.93 | 105 | 0.276 |
+
+The guess that a smaller model would trade bytes for CPU was not borne out: it sends a tenth more, and was no quicker.
+
+One profile, under a load of several threads a core, was flat. In percent of the samples:
+
+| Lanes, both ways | Building text | Merge | Finding words | Kernel |
+|---|---|---|---|---|
+| 12 | 7 | 7 | 5 | 29 |
+
+About 3 of the kernel's 29 were under its locks, as memory was unmapped. The rig's nodes share those locks, so real machines may not pay that.
