@@ -76,6 +76,14 @@ The machine's 32 cores had a load of 30 to 150. Four runs of each build in turns
 
 On four nodes it took less CPU in all 28 pairs of turns. On 16 the gain is within the noise, so **the target is still missed, and the cost still grows.**
 
+A quiet machine then ran the second command with turns of 10 s, four times for each build in turns. Both builds passed 200 posts a second there, and the gain was again within the noise.
+
+| Posts a second, 16 nodes | dd4b2b6e | d16af26e |
+|---|---|---|
+| 20 writers, the first turn | 247 (236-256) | 253 (242-259) |
+| 400 writers, their third turn | 1,088 (1,026-1,132) | 1,103 (1,048-1,230) |
+| 20 writers, the last turn | 228 (214-229) | 233 (219-244) |
+
 Seen in the profiles, and not tried:
 
 | Cost | Share of the nodes' CPU |

@@ -3,7 +3,7 @@
 The targets are set against 0.7.0 (d97f544). The two ran in turns on the same keys, three times each, on virtual machines that ran nothing else: 32 cores of AMD EPYC, on shared hosts.
 [docs/performance.md](../docs/performance.md) has the method and the medians. Keys come from `prefixsort gen`, with seeds that no earlier run had used. No real lines were timed here.
 
-There were four series, each on a fresh machine. Compare within a series only: the same look-up took 410 µs with 0.7.0 in the first, and 373 in the third.
+There were five series, each on a fresh machine. Compare within a series only: the same look-up took 410 µs with 0.7.0 in the first, and 373 in the third.
 
 | Series | Commit | Seeds | What |
 |---|---|---|---|
@@ -11,6 +11,7 @@ There were four series, each on a fresh machine. Compare within a series only: t
 | 2 | e952bcb9 | 8201 to 8204 | Spark, DuckDB, the first working commit; S3, one gzip file, a client's file, HTTP |
 | 3 | 93203a51 | 8301 to 8309 | First nights, CPU of look-ups, appends, 32 local and shared files, the ways out, a million files |
 | 4 | 04bf2d77 | 8401 | Local and shared files, after [two fixes](sharing-input.md#two-losses-against-070) |
+| 5 | d16af26e | 8501 | Those again, and one plain shared file. Four turns, each the median of three jobs |
 
 ## The targets
 
@@ -20,7 +21,7 @@ There were four series, each on a fresh machine. Compare within a series only: t
 | T2, half the time, at no more bytes | **Met in one case of four.** At 1 Gbit/s, 1.16 on URLs and 0.64 on captures. At 4×8, 0.73 and 0.47. Bytes are 0.77 to 0.88 |
 | T3, half the CPU to commit, and 0.4 until mirrored | **Missed**: 0.98 to 1.20 and 0.86 to 0.95 on URLs; 0.64 to 0.70 and 0.48 to 0.58 on captures |
 | T4, 0.75 of the disk | **Met.** With kept hashes, 0.76 on URLs and 0.58 on captures. Less their 16 bytes a key, URLs come to 0.65 |
-| T5, 1.2 times local input | **Met** by local gzip (1.02), S3 (1.03) and gzip from S3 (1.08). `--shared` missed it in series 3, with 1.57 for 0.7.0's 1.38, and met it in series 4: 1.07. Local input was slower there, at 830 MB/s (826-931) for 0.7.0's 948 (940-1,017) |
+| T5, 1.2 times local input | **Met** by local gzip (1.02), S3 (1.03) and gzip from S3 (1.08). `--shared` missed it in series 3, with 1.57 for 0.7.0's 1.38, and is now at the limit: 1.07 in series 4, and 1.21 in series 5. Local input was slow in series 4, at 830 MB/s (826-931) for 0.7.0's 948 (940-1,017) |
 | T6, no slower | **Met** by the clock: `cat` is 2.2 times as fast, `export` 1.1 to 1.5 times, and `sort` the same. Their CPU was not measured |
 | D1, one line in 4 MB and 0.2 s | **Met**: 0.1 MB and 0.07 s, at 1 and 4 GB |
 | D2, 30 µs a key | **Met**: 12 µs at 4 GB, for 0.7.0's 35, and 21 at 1 GB in one run. At 4 GB it reads 197 MB, for 3,022 |
@@ -28,7 +29,7 @@ There were four series, each on a fresh machine. Compare within a series only: t
 | L3, no wait over 0.2 s | **Met** for a paused leader: 44 ms at worst. A killed leader and a stopped etcd were not timed |
 | L4, 25 ms | **Met**: 12 to 14 ms, and 9 to 10 with a node paused. Nights took up to 7% longer. One run's nights with a paused node took 8.1 s, even without look-ups, and the others' 4.4 |
 | L5, 20 ms | **Met** in the median: 1.1 to 3.7 ms. The slowest of 1,000 queries took 167 ms. One run |
-| A1, 200 posts a second, and 1,000 with 400 writers | **Missed**, narrowly: 182 (150-201) and 1,000 (898-1,070), falling with each turn on one table. Fresh tables gave 181 (170-184) and 1,009 (991-1,088). RocksDB, with one copy, takes 2,136 |
+| A1, 200 posts a second, and 1,000 with 400 writers | **Missed**, narrowly: 182 (150-201) and 1,000 (898-1,070), falling with each turn on one table. Fresh tables gave 181 (170-184) and 1,009 (991-1,088). RocksDB, with one copy, takes 2,136. [Another machine](appends.md#why-a-post-grows-dearer) met it on a table of 500 MB, with 219 to 259 and 1,048 to 1,297 |
 | A2, look-ups meanwhile | The wait is **met**: 4 to 5 ms at the 99th percentile, beside 199 posts a second. Flat out, 16 nodes answer 32,000 a second in place of 55,000, since the posts take five cores. The look-ups' own CPU was not separated |
 
 ## Every first night
