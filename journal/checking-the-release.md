@@ -74,6 +74,8 @@ The clerks caught all three bugs that were planted for them: a stale cached view
 
 ## After the last fixes
 
+Each ran once on each build. No single build has run everything.
+
 | Build | Runs | Passed |
 |---|---|---|
 | adc6fed4 | All directed cases, the 48 clerks' among them | **767 of 768** |
@@ -81,11 +83,40 @@ The clerks caught all three bugs that were planted for them: a stale cached view
 | 79a62c92 | Four clerks' seeds; seeds 1 to 66 | 4 of 4; 66 of 66 |
 | 04bf2d77 | Directed cases for input, overlapped sorts, chains of nights, captures and appends, and nine clerks' seeds | 90 of 90 |
 | 04bf2d77 | Seeds 1 to 123 | 123 of 123 |
+| d16af26e | Directed cases, stopped for a loss | **709 of 710** |
+| d16af26e | Seeds 1 to 286, but for ten that were still running | 276 of 276 |
 
-**`leased_cut_off_on_three` failed, and the product is at fault.** One of three machines was cut off 1.8 s after another had returned, when a write still needed both of the first two. So `rm` waited for a leader, and failed after 30 s.
-That is a [known issue](../docs/known-issues.md). It lost nothing.
+On d16af26e, 64 cases and 32 seeds ran at once, at a load average of 150 to 490. The stop left 724 seeds and 58 cases without a verdict: all 48 `clerks_*`, six `crawled_*`, three `half_read_origin_shared_*` and `sifted_keys_wide`.
 
-Time ran out before the other seeds. The thousand above were split between two earlier builds, and the last build had only the runs that are listed for it. It changed how input on tmpfs is watched and how a sort sizes its buckets, and took out a prefetch.
+**`diff_rot_data` failed on d16af26e and lost a range, and the product is partly at fault.** The case damages one node's files, runs `verify`, waits until `ls` shows two copies, and then damages the next node's. One range had a base and a delta on both n1 and n2:
+
+| Seconds | Event |
+|---|---|
+| 0 | Both of n1's files are damaged |
+| 0.96 | `verify` finds the delta, which is then replaced. It does not read the base |
+| 1.94 | `verify` exits with 1 |
+| 2.07 | `ls` shows no range at risk |
+| 2.24 | Both of n2's files have been damaged |
+| 2.33 | Both nodes find their bases damaged. The leader logs `file_lost` 0.11 s later |
+
+`Store::check` ends at a copy's first damaged layer. So damage below that layer outlasts a `verify` and the repair, and the copy counts as sound until something reads it. The last fixes did not touch that code.
+Two machines were damaged, which is more than a table must survive at once, and `verify` does say to run it again, as the seeds do and this case does not. But the manual says that it reads every copy, and that damaged files are then rebuilt.
+The `diff` ended after 15 s, which is when a reader gives up on a range. The case records neither its status nor its output, so no wrong line was seen, and none is ruled out.
+
+**`leased_cut_off_on_three` failed on adc6fed4, and the product was at fault.** One of three machines was cut off 1.8 s after another had returned, when a write still needed both of the first two. So `rm` waited for a leader, and failed after 30 s.
+It lost nothing. 24a0387a shortens that window, which remains a [known issue](../docs/known-issues.md). All 15 `leased_*` passed on d16af26e.
+
+The list above was held against the brief and [the promises](../docs/promises.md) again. It leaves these out:
+
+| Promise | Checked on d16af26e by |
+|---|---|
+| Commits follow the order of submission, and guards hold | Seeds, `versions_*` |
+| Input is fixed when a job starts | Seeds, `input_*` |
+| Pauses, cuts and slow links within `--patience` cost only time | Every fourth seed, `no_crash_*`, `six_second_*` |
+| A node or disk that hangs stalls nothing for good | `stall_*`, which hang no mount |
+| Work that meets a full disk goes elsewhere, or fails | `full_disks`, `one_disk_full_*` |
+| Skew and sampling swamp no node, and 3 TB sort in two hours | Not by these runs |
+| A token that may only read sees no takedown's keys or reason | Not by these runs. `tests/test_takedowns.py` has it without faults |
 
 ## Not checked
 
