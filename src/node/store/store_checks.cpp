@@ -142,6 +142,8 @@ void Store::check(const pb::FileName& name, bool by_age) {
   // A merge asks for every file of its table, so the usual case looks each up only once.
   const uint64_t version = version_;
   bool is_plain = layer->is_readable && layer->info.has_segment();
+  // Damage does not end the walk, or a repaired delta could come to rest on a layer that is damaged too.
+  std::optional<Error> first_damage;
   // Each parent is the one that the file above has just named.
   while (layer != nullptr) {
     const std::optional<FileKey> parent = layer->parent();
@@ -151,12 +153,14 @@ void Store::check(const pb::FileName& name, bool by_age) {
     const std::vector<Path> paths = paths_of(*layer);
     lock.unlock();
     if (!may_skip || !checks_.vouches_for(checked, InodeStatus::of(paths))) {
-      if (const std::optional<Error> damage = scrub(checked)) throw Error(*damage);
+      const std::optional<Error> damage = scrub(checked);
+      if (!first_damage) first_damage = damage;
     }
     lock.lock();
     layer = find(version_ == version ? parent : checked);
     if (layer != nullptr && version_ != version) layer = find(layer->parent());
   }
+  if (first_damage) throw Error(*first_damage);
   if (is_plain && version_ == version) return;
   if (const Stored* top = find(key); top != nullptr && !top->is_readable)
     fail(Fault::kCorrupt, "{} has been set aside", path_of(*top).string());

@@ -78,6 +78,12 @@ TEST_F(StoreDamageTest, ANewCopyOfADamagedParentBringsItsDeltasBack) {
   EXPECT_TRUE(store_.reads_right(3));
 }
 
+TEST_F(StoreDamageTest, OneCheckFindsEveryDamagedLayer) {
+  for (const uint64_t version : {1, 3}) flip_bit(path_of(version), 10);
+  EXPECT_THROW(store_->check(name_of(3)), Error);
+  EXPECT_EQ(store_.on_disk(), (Files{"1/damaged-segment-51-0", "2/segment-51-0", "3/damaged-segment-51-0"}));
+}
+
 TEST_F(StoreDamageTest, AFileThatPassesItsChecksIsTakenBack) {
   flip_bit(path_of(1), 10);
   store_->scrub(name_of(1));
