@@ -74,7 +74,7 @@ The clerks caught all three bugs that were planted for them: a stale cached view
 
 ## After the last fixes
 
-Each ran once on each build. No single build has run everything.
+Each ran once on each build, but for some seeds on 27346451. No single build has run everything.
 
 | Build | Runs | Passed |
 |---|---|---|
@@ -85,6 +85,8 @@ Each ran once on each build. No single build has run everything.
 | 04bf2d77 | Seeds 1 to 123 | 123 of 123 |
 | d16af26e | Directed cases, stopped for a loss | **709 of 710** |
 | d16af26e | Seeds 1 to 286, but for ten that were still running | 276 of 276 |
+| 27346451 | The 58 directed cases that d16af26e left, and 181 near the last fix or about damage | 239 of 239 |
+| 27346451 | Seeds 287 to 1,000 | 714 of 714 |
 
 On d16af26e, 64 cases and 32 seeds ran at once, at a load average of 150 to 490. The stop left 724 seeds and 58 cases without a verdict: all 48 `clerks_*`, six `crawled_*`, three `half_read_origin_shared_*` and `sifted_keys_wide`.
 
@@ -99,9 +101,18 @@ On d16af26e, 64 cases and 32 seeds ran at once, at a load average of 150 to 490.
 | 2.24 | Both of n2's files have been damaged |
 | 2.33 | Both nodes find their bases damaged. The leader logs `file_lost` 0.11 s later |
 
-`Store::check` ends at a copy's first damaged layer. So damage below that layer outlasts a `verify` and the repair, and the copy counts as sound until something reads it. The last fixes did not touch that code.
+`Store::check` ended at a copy's first damaged layer. So damage below that layer outlasted a `verify` and the repair, and the copy counted as sound until something read it. The fixes up to d16af26e did not touch that code.
 Two machines were damaged, which is more than a table must survive at once, and `verify` does say to run it again, as the seeds do and this case does not. But the manual says that it reads every copy, and that damaged files are then rebuilt.
 The `diff` ended after 15 s, which is when a reader gives up on a range. The case records neither its status nor its output, so no wrong line was seen, and none is ruled out.
+
+**27346451 fixes the `diff_rot_data` loss.** `Store::check` now checks every layer, with the unit test `OneCheckFindsEveryDamagedLayer`. That test passed, and so did the unchanged case. The case depends on timing, so its one pass shows less than the test does.
+
+No run failed on 27346451. Its 239 cases were 87 `night_*`, 48 `clerks_*`, 48 `crawled_*`, 24 `modelled_*`, nine `tiered_*`, five `diff_*`, five `mirror_*`, three `half_read_origin_shared_*`, three `backup_damaged_*`, two `scrub_*`, two `lost_copies*`,
+`sifted_keys_wide`, `sifted_hashes_rot` and `sifted_both_copies_rot`. The other 529 cases and seeds 1 to 286 did not run on it, so ten of those seeds have a verdict on neither of the last two builds.
+64 cases and 32 seeds ran at once, and then 80 seeds, at a load average of 140 to 640. Two commands took the seeds from opposite ends and overlapped: 127 seeds passed twice, and 32 more, which had passed in one command, were stopped in the other.
+
+Reading the fix showed no new bug, and two limits that no run aimed at. A delta whose metadata is already unreadable when its node starts names no parent, so the layers below it are checked only by a `verify` after its repair. The manual now says to run `verify` until it passes.
+And if a lower layer's check fails for a reason other than damage, that error is reported in place of the damage above it, which is still set aside.
 
 **`leased_cut_off_on_three` failed on adc6fed4, and the product was at fault.** One of three machines was cut off 1.8 s after another had returned, when a write still needed both of the first two. So `rm` waited for a leader, and failed after 30 s.
 It lost nothing. 24a0387a shortens that window, which remains a [known issue](../docs/known-issues.md). All 15 `leased_*` passed on d16af26e.
