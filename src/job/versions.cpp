@@ -44,6 +44,14 @@ Ids undone_by(const pb::Table::Version& version) {
   return undone;
 }
 
+// A later append carries on an earlier one unless a submit or a rollback came between them.
+bool has_appends_of(const pb::Table::Version& version, const pb::Table::Version& other) {
+  const uint64_t last = other.last_append();
+  if (last == 0 || last == version.last_append()) return true;
+  return last < version.last_append() && other.first_append() == version.first_append() &&
+         !std::ranges::binary_search(undone_by(version), last);
+}
+
 }  // namespace
 
 pb::Table::Version current_version(const pb::Table& table) {
@@ -87,8 +95,7 @@ void roll_back(pb::Table& table, const std::string& name, uint64_t number, bool 
   const pb::Table::Version target =
       find_version(table, name, number != 0 ? number : version_before(table, name));
   number = target.number();
-  const uint64_t last_append = current_version(table).last_append();
-  if (last_append != 0 && last_append != target.last_append() && !discard_appended) {
+  if (!discard_appended && !has_appends_of(target, current_version(table))) {
     fail(Fault::kConflict,
          "version {} of {} lacks lines that were appended; add --discard-appended to lose them", number,
          name);

@@ -1,4 +1,9 @@
 #include <gtest/gtest.h>
+#include <algorithm>
+#include <array>
+#include <map>
+#include <random>
+#include <set>
 
 #include "base/error.h"
 #include "job/versions.h"
@@ -76,6 +81,31 @@ TEST(Versions, ReplacedAppendsAreNotTakenForRollbacks) {
   add_version(table, 1000, merge);
   EXPECT_EQ(to_ids(current_version(table).undone()), Ids({2})) << "it holds only four million";
   for (const uint64_t number : {1, 2, 3, 999}) EXPECT_EQ(is_rolled_back(table, number), number == 2);
+}
+
+TEST(Versions, ARollbackIsRefusedOnlyIfItLosesAppends) {
+  std::array<pb::JobSpec, 3> specs;  // submit, merge, append
+  specs[1].set_merge(true);
+  specs[2].set_merge(true);
+  specs[2].mutable_append();
+  for (uint32_t seed = 1; seed <= 200; ++seed) {
+    std::mt19937 random(seed);
+    pb::Table table;
+    std::map<uint64_t, std::set<uint64_t>> appends;  // by version
+    for (uint64_t job = 1; job <= 30; ++job) {
+      const pb::JobSpec& spec = specs[random() % specs.size()];
+      if (spec.merge()) appends[job] = appends[current_version(table).number()];
+      if (spec.has_append()) appends[job].insert(job);
+      add_version(table, job, spec);
+      while (random() % 2 == 0) {
+        const int back = static_cast<int>(random() % 6);
+        const uint64_t target = table.versions(std::max(0, table.versions_size() - 1 - back)).number();
+        const bool loses = !std::ranges::includes(appends[target], appends[current_version(table).number()]);
+        if (loses) ASSERT_THROW(roll_back(table, "t", target), Error) << "seed " << seed;
+        ASSERT_NO_THROW(roll_back(table, "t", target, loses)) << "seed " << seed;
+      }
+    }
+  }
 }
 
 TEST(Versions, ShrinkageIsAllowedUpToItsLimit) {
