@@ -4,7 +4,7 @@
 
 **Cause.** Every open table had the list packed and unpacked.
 
-**Fix.** The reads of one process share a long list, which one of them fetches (`src/client/taken_down.cpp`). The peak in that case is now 200 MiB. [Exports by nodes](exports-copy-takedown-per-part.md) followed later.
+**Fix.** The reads of one process share a long list, which one of them fetches (`src/client/reading/taken_down.cpp`). The peak in that case is now 200 MiB. [Exports by nodes](exports-copy-takedown-per-part.md) followed later.
 
 **Test.** `tests/cases/stress/takedown_copies_pass_memory.py`.
 

@@ -14,7 +14,7 @@ Each way out was for one known state, and needed a serving peer or a disk that h
 
 ## The fix
 
-Every running member is audited, whatever its disk. And one rule covers all states (`src/cluster/etcd_outage.h`): if most members have run for 30 s, none has served, and the keepers have a quorum, each member
+Every running member is audited, whatever its disk. And one rule covers all states (`src/cluster/etcd/etcd_outage.h`): if most members have run for 30 s, none has served, and the keepers have a quorum, each member
 sets its files aside as `member.old`, and they found a new etcd, which the next leader fills. A member whose etcd reports damage needs only the keepers' quorum. If one member is down, the other two
 found it after 10 s more, so an empty disk beside a dead machine needs no operator either.
 

@@ -22,7 +22,7 @@ Members that have not served since their start do not answer who leads. Only the
 
 ## The fix
 
-In `src/cluster/etcd_member.cpp`, the audit is left out while no member serves, since all its evidence comes from one that does. A member asks twice, four seconds apart, whether it leads in vain.
+In `src/cluster/etcd/etcd_member.cpp`, the audit is left out while no member serves, since all its evidence comes from one that does. A member asks twice, four seconds apart, whether it leads in vain.
 If it has not served since its start, and the others serve without it, it rejoins at once. That is now quick enough for an outage to count as hopeless after 30 s instead of 40.
 
 ## Tests

@@ -2,7 +2,7 @@
 
 #include "backup/chain.h"
 #include "backup/span_plan.h"
-#include "client/table_changes.h"
+#include "client/reading/table_changes.h"
 #include "exchange/recovery/recovery_file.h"
 #include "protocol/ids.h"
 

@@ -6,7 +6,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
-#include "client/table_read.h"
+#include "client/reading/table_read.h"
 #include "sorter/machine.h"
 
 namespace prefixsort {

@@ -7,7 +7,7 @@
 #include "cli/terminal.h"
 #include "client/tables.h"
 #include "cluster/drain.h"
-#include "cluster/etcd_setup.h"
+#include "cluster/etcd/etcd_setup.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/replace.h"

@@ -1,7 +1,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
-#include "client/table_changes.h"
+#include "client/reading/table_changes.h"
 
 namespace prefixsort {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cli/cluster_option.h"
 #include "cli/command.h"
-#include "cluster/etcd_member.h"
+#include "cluster/etcd/etcd_member.h"
 
 namespace prefixsort {
 namespace {

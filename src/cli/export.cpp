@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "cli/terminal.h"
-#include "client/shared_export.h"
+#include "client/exporting/shared_export.h"
 #include "export/draft_folder.h"
 
 namespace prefixsort {

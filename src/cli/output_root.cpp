@@ -1,7 +1,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
-#include "client/output_roots.h"
+#include "client/exporting/output_roots.h"
 #include "s3/url.h"
 
 namespace prefixsort {

@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "client/takedowns.h"
-#include "http/surt.h"
+#include "http/cdx/surt.h"
 
 namespace prefixsort {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/clock.h"
 #include "catalog/config/tokens.h"
 #include "client/descriptors.h"
-#include "client/view_cache.h"
+#include "client/reading/view_cache.h"
 #include "net/direct_lines.h"
 #include "protocol/ids.h"
 

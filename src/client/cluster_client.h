@@ -5,8 +5,8 @@
 
 #include "catalog/config/cluster_watch.h"
 #include "client/host_node.h"
-#include "client/pin.h"
-#include "client/read_budget.h"
+#include "client/reading/pin.h"
+#include "client/reading/read_budget.h"
 #include "protocol/calls.h"
 #include "protocol/timing.h"
 

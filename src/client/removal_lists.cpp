@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "client/key_bounds.h"
+#include "client/reading/key_bounds.h"
 #include "input/decoding/foreign_formats.h"
 #include "job/planning/listed_keys.h"
 #include "protocol/ids.h"

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "client/job_spec.h"
-#include "client/table_cursor.h"
+#include "client/reading/table_cursor.h"
 #include "exchange/owner/parts.h"
 #include "protocol/ids.h"
 #include "sorter/crew.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/json.h"
-#include "client/open_table.h"
+#include "client/reading/open_table.h"
 
 namespace prefixsort {
 

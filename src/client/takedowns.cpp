@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "client/reading/table_set.h"
 #include "client/removal_lists.h"
-#include "client/table_set.h"
 #include "protocol/ids.h"
 #include "protocol/names.h"
 

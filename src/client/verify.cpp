@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/table_cursor.h"
+#include "client/reading/table_cursor.h"
 #include "client/tables.h"
 #include "load/stall_watch.h"
 #include "protocol/ids.h"

@@ -6,8 +6,8 @@
 
 #include "base/clock.h"
 #include "catalog/catalog.h"
-#include "cluster/etcd_member.h"
-#include "cluster/etcd_setup.h"
+#include "cluster/etcd/etcd_member.h"
+#include "cluster/etcd/etcd_setup.h"
 #include "cluster/layout.h"
 #include "cluster/local_files.h"
 #include "cluster/process.h"

@@ -9,7 +9,7 @@
 #include "base/clock.h"
 #include "base/disk_call.h"
 #include "base/usage.h"
-#include "client/view_cache.h"
+#include "client/reading/view_cache.h"
 #include "http/http_error.h"
 #include "net/direct_lines.h"
 #include "net/short_queues.h"

@@ -1,4 +1,4 @@
-#include "client/output_roots.h"
+#include "client/exporting/output_roots.h"
 #include "http/read_response.h"
 
 namespace prefixsort {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/open_table.h"
+#include "client/reading/open_table.h"
 #include "http/routes.h"
 
 namespace prefixsort {

@@ -1,4 +1,4 @@
-#include "client/table_read.h"
+#include "client/reading/table_read.h"
 #include "client/tables.h"
 #include "http/preconditions.h"
 #include "http/read_response.h"

@@ -1,6 +1,6 @@
 #include "client/takedowns.h"
+#include "http/cdx/surt.h"
 #include "http/read_response.h"
-#include "http/surt.h"
 
 namespace prefixsort {
 namespace {

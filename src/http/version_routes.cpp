@@ -1,4 +1,4 @@
-#include "client/table_changes.h"
+#include "client/reading/table_changes.h"
 #include "client/versions.h"
 #include "http/read_response.h"
 #include "protocol/names.h"

@@ -2,7 +2,7 @@
 
 #include "leader/records.h"
 
-// The catalogue's side of client/output_roots.h.
+// The catalogue's side of client/exporting/output_roots.h.
 namespace prefixsort {
 
 pb::OutputRootList list_output_roots(const Records& records);

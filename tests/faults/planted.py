@@ -38,13 +38,16 @@ BUGS = {
     "jobs-overtake": ("leader/jobs/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
     "rollback-acts-twice": ("leader/tables/table_changes.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
-    "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
+    "degraded-read-counts-twice": ("client/reading/spread_cursor.cpp", {"if (!counted) ": ""}),
     "tail-of-another-line": ("exchange/packets.cpp", {"tails_->get(tail_++,": "tails_->get(tail_,"}),
     "job-keeps-taken-down-keys": ("leader/jobs/job_intake.cpp", {"!takedowns.empty())": "false)"}),
     "lifted-keys-stay-out": ("leader/planning/base_files.cpp", {"return !std::": "return false && !std::"}),
     "any-request-is-the-same": ("leader/jobs/job_history.cpp", {"!why.empty())": "false)"}),
-    "cached-view-is-stale": ("client/view_cache.cpp", {"host_.is_current(table->stamp)": "table->value"}),
-    "diff-shows-hidden-keys": ("client/table_changes.cpp", {".matches(change.key)": ".matches({})"}),
+    "cached-view-is-stale": (
+        "client/reading/view_cache.cpp",
+        {"host_.is_current(table->stamp)": "table->value"},
+    ),
+    "diff-shows-hidden-keys": ("client/reading/table_changes.cpp", {".matches(change.key)": ".matches({})"}),
     "guard-only-on-arrival": ("leader/jobs/job_run.cpp", {"check_table(context_.records, spec);": ""}),
 }  # fmt: skip
 # For those that the seeds' usual keys do not reach.

@@ -3,7 +3,7 @@
 #include <charconv>
 #include <variant>
 
-#include "http/cdx_routes.h"
+#include "http/cdx/cdx_routes.h"
 
 namespace prefixsort {
 namespace {

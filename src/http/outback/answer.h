@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/json.h"
-#include "http/cdx_line.h"
+#include "http/cdx/cdx_line.h"
 #include "http/read_response.h"
 
 namespace prefixsort {

@@ -2,8 +2,8 @@
 
 #include "base/error.h"
 #include "http/ascii.h"
-#include "http/cdx_line.h"
-#include "http/surt.h"
+#include "http/cdx/cdx_line.h"
+#include "http/cdx/surt.h"
 #include "strings/entry.h"
 
 namespace prefixsort {

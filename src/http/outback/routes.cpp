@@ -2,8 +2,8 @@
 
 #include "client/job_spec.h"
 #include "client/jobs.h"
-#include "client/table_read.h"
-#include "client/table_set.h"
+#include "client/reading/table_read.h"
+#include "client/reading/table_set.h"
 #include "http/append_routes.h"
 #include "http/ascii.h"
 #include "http/http_error.h"

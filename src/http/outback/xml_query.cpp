@@ -2,8 +2,8 @@
 
 #include "base/clock.h"
 #include "http/ascii.h"
+#include "http/cdx/surt.h"
 #include "http/outback/answer.h"
-#include "http/surt.h"
 
 // OpenWayback's query, as in q=type:urlquery+url:example.org. pywb speaks it too.
 namespace prefixsort {

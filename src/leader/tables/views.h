@@ -4,8 +4,8 @@
 
 namespace prefixsort {
 
-// A *view* names several tables that are read as one, by client/table_set.h. Views and tables share their
-// names.
+// A *view* names several tables that are read as one, by client/reading/table_set.h. Views and tables share
+// their names.
 
 std::optional<pb::View> find_view(const Records& records, const std::string& name);
 pb::ViewList list_views(const Records& records);

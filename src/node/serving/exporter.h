@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/shared_export.h"
+#include "client/exporting/shared_export.h"
 #include "input/roots.h"
 #include "node/context.h"
 #include "node/serving/output_workers.h"
@@ -8,7 +8,8 @@
 
 namespace prefixsort {
 
-// Carries out the steps of exports to shared storage (client/shared_export.h), and of backups. Thread-safe.
+// Carries out the steps of exports to shared storage (client/exporting/shared_export.h), and of backups.
+// Thread-safe.
 class Exporter {
  public:
   explicit Exporter(NodeContext& node);

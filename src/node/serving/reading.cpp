@@ -26,7 +26,7 @@ pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes
   return page;
 }
 
-// A step of client/table_seeker.h. Of several runs, the one that gets least far counts.
+// A step of client/reading/table_seeker.h. Of several runs, the one that gets least far counts.
 pb::KeyPage step_in_file(NodeContext& node, const pb::ReadKeys& request) {
   pb::KeyPage page;
   const auto step = [&, keys_away = request.keys_away()](auto& keys, uint64_t start) {

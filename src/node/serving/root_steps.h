@@ -3,7 +3,7 @@
 #include "input/roots.h"
 #include "protocol/output_roots.pb.h"
 
-// A node's side of client/output_roots.h.
+// A node's side of client/exporting/output_roots.h.
 namespace prefixsort {
 
 pb::RootView run_root_step(const Roots& roots, const pb::RootStep& step);

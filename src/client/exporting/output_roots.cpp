@@ -1,0 +1,181 @@
+#include "client/exporting/output_roots.h"
+
+#include <algorithm>
+
+#include "client/exporting/root_survey.h"
+#include "export/marks.h"
+#include "s3/url.h"
+
+namespace prefixsort {
+namespace {
+
+bool sees_root(NodeId /*node*/, const pb::RootView& view) { return view.has_root(); }
+bool sees_mark(NodeId /*node*/, const pb::RootView& view) { return view.mark() != 0; }
+
+// A link may even lead a node into another root.
+RootSurvey::Filter sees_other_than(const std::string& root) {
+  return [root](NodeId, const pb::RootView& view) {
+    return view.mark() == 0 && (view.has_root() || view.root() != root);
+  };
+}
+
+size_t count_machines(const ClusterClient& client) {
+  const ClusterFile cluster = client.cluster();
+  std::set<std::string> machines;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (!node.drained) machines.insert(node.machine);
+  }
+  return machines.size();
+}
+
+// What one machine alone sees may be its own disk.
+size_t least_witnesses(const ClusterClient& client) { return std::min<size_t>(2, count_machines(client)); }
+
+// A few machines may be those that missed a move, and silence is not agreement: while the right server is
+// away, only the stale ones answer.
+size_t most_machines(const ClusterClient& client, size_t left_out) {
+  const size_t all = count_machines(client);
+  return std::max(least_witnesses(client), ((all - std::min(all, left_out)) / 2) + 1);
+}
+
+// Its identity is 0 if it has no record.
+pb::OutputRoot find_record(const pb::OutputRootList& list, const std::string& path) {
+  const auto found = std::ranges::find(list.roots(), path, &pb::OutputRoot::path);
+  return found == list.roots().end() ? pb::OutputRoot() : *found;
+}
+
+pb::Request request_to(pb::RootStep::Action action, const pb::RootStep& step) {
+  pb::Request request;
+  *request.mutable_root_step() = step;
+  request.mutable_root_step()->set_action(action);
+  return request;
+}
+
+uint64_t change_mark(NodeWork& work, const pb::RootStep& step, pb::RootStep::Action action) {
+  return parse<pb::RootView>(work.run_one(request_to(action, step))).mark();
+}
+
+std::string advice(const std::string& root) {
+  return fmt::format(
+      "{}, or run `prefixsort output-root set {} --node NODE` with a node that sees the right one",
+      is_s3_url(root) ? "Check the server and each node's AWS_ENDPOINT_URL" : "Check the mounts", root);
+}
+
+// Admits the nodes that may put a new identity, and returns the root's name. Only if no node has the folder
+// may one make it, for a node that lacks the mount would do so on its own disk.
+std::string admit_markers(NodeWork& work, const pb::RootStep& step, NodeId named) {
+  if (named != kNoNode) {
+    const RootSurvey survey(work, step, [named](NodeId node, const pb::RootView&) { return node == named; });
+    if (const std::optional<Error> error = work.test_replies().at(named).error) throw Error(*error);
+    return survey.root();
+  }
+  const RootSurvey survey(work, step, sees_root);
+  std::string root = survey.root();
+  if (survey.has_enough()) return root;
+  return RootSurvey(work, step, [](NodeId, const pb::RootView&) { return true; }).root();
+}
+
+// Puts a new mark into the root, and records it unless the record has changed since `before`. Then it returns
+// that record, and no nodes.
+NamedRoot give_identity(NodeWork& work, const std::string& path, NodeId named,
+                        const pb::OutputRootList& before) {
+  ClusterClient& client = work.client();
+  pb::RootStep step;
+  step.set_root(path);
+  const std::string root = admit_markers(work, step, named);
+  step.set_mark(change_mark(work, step, pb::RootStep::PUT_MARK));
+  const size_t least = named == kNoNode ? most_machines(client, 0) : least_witnesses(client);
+  const RootSurvey survey(work, step, sees_mark, {.machines = least, .all_answer = true});
+  const bool is_disputed = named == kNoNode && !survey.nodes(sees_other_than(root)).empty();
+  if (is_disputed || !survey.has_enough()) {
+    if (!survey.nodes(sees_mark).empty()) change_mark(work, step, pb::RootStep::REMOVE_MARK);
+    if (is_disputed)
+      fail(Fault::kBadInput, "the output root {} is one place on {}, and another on {}. {}", root,
+           survey.name_nodes(sees_mark), survey.name_nodes(sees_other_than(root)), advice(root));
+    fail(Fault::kFailed, "{} machines must see the same output root {}. {}. {}", least, root,
+         survey.describe(), advice(root));
+  }
+  pb::Request request;
+  pb::RecordOutputRoot& record = *request.mutable_record_output_root();
+  record.mutable_root()->set_path(root);
+  record.mutable_root()->set_identity(step.mark());
+  if (named != kNoNode) {
+    const size_t all = count_machines(client);
+    record.mutable_root()->set_machines_left_out(all - std::min(all, work.admitted_machines()));
+  }
+  record.set_replaces(find_record(before, root).identity());
+  const pb::OutputRoot recorded = find_record(client.ask<pb::OutputRootList>(request), root);
+  if (recorded.identity() == step.mark()) return {recorded, survey.nodes(sees_mark)};
+  change_mark(work, step, pb::RootStep::REMOVE_MARK);
+  return {recorded, {}};
+}
+
+}  // namespace
+
+pb::OutputRoot admit_by_identity(NodeWork& work, const std::string& target) {
+  pb::RootStep step;
+  step.set_target(target);
+  for (;;) {
+    *step.mutable_recorded() = list_output_roots(work.client());
+    const RootSurvey survey(work, step, sees_root);
+    pb::OutputRoot root = find_record(step.recorded(), survey.root());
+    if (root.identity() != 0 && survey.has_enough()) return root;
+    if (root.identity() != 0)
+      fail(Fault::kFailed,
+           "the output root {} is away, or was emptied or replaced, for it had the file {}. {}. {}",
+           root.path(), mark_name(root.identity()), survey.describe(), advice(root.path()));
+    give_identity(work, survey.root(), kNoNode, step.recorded());
+  }
+}
+
+pb::Request rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::string& target) {
+  pb::RootStep step;
+  step.set_target(target);
+  *step.mutable_recorded()->add_roots() = root;
+  step.set_mark(change_mark(work, step, pb::RootStep::PUT_MARK));
+  const size_t least = most_machines(work.client(), root.machines_left_out());
+  const RootSurvey survey(work, step, sees_mark, {.machines = least, .all_answer = true});
+  if (const auto sees_copy = sees_other_than(root.path()); !survey.nodes(sees_copy).empty()) {
+    if (!RootSurvey(work, step, sees_mark).has_enough())
+      fail(Fault::kFailed, "the drafts of {} were removed, as when another command has just written it",
+           target);
+    fail(Fault::kBadInput,
+         "{} is one place on {}, and another on {}: its output root was copied, or has a mount inside it. {}",
+         target, survey.name_nodes(sees_mark), survey.name_nodes(sees_copy), advice(root.path()));
+  }
+  if (!survey.has_enough())
+    fail(Fault::kFailed, "{} machines must see the output root {}. {}. {}", least, root.path(),
+         survey.describe(), advice(root.path()));
+  return request_to(pb::RootStep::REMOVE_MARK, step);
+}
+
+NamedRoot set_output_root(ClusterClient& client, const std::string& path, const std::string& node) {
+  if (!is_s3_url(path) && !path.starts_with('/'))
+    fail(Fault::kUsage, "an output root is an absolute path or an s3:// URL, not '{}'", path);
+  const NodeId named = node.empty() ? kNoNode : client.cluster().find_node(node);
+  NodeWork work(client, 1);
+  NamedRoot result = give_identity(work, path, named, list_output_roots(client));
+  if (result.nodes.empty())
+    fail(Fault::kFailed, "another command has just set the output root {}; try again", path);
+  return result;
+}
+
+pb::OutputRootList list_output_roots(ClusterClient& client) {
+  pb::Request request;
+  request.mutable_list_output_roots();
+  return client.ask<pb::OutputRootList>(request);
+}
+
+Json output_root_json(const pb::OutputRoot& root) {
+  return {{"root", root.path()},
+          {"identity", mark_name(root.identity())},
+          {"recorded_unix_ms", root.recorded_unix_ms()}};
+}
+
+Json output_roots_json(const pb::OutputRootList& list) {
+  Json roots = Json::array();
+  for (const pb::OutputRoot& root : list.roots()) roots.push_back(output_root_json(root));
+  return {{"output_roots", std::move(roots)}};
+}
+
+}  // namespace prefixsort

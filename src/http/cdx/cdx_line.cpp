@@ -1,0 +1,199 @@
+#include "http/cdx/cdx_line.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+#include <boost/regex.hpp>
+
+#include "base/error.h"
+#include "client/json.h"
+#include "http/ascii.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kMostMendedBytes = 64 << 10;  // it takes several copies, each up to three times as long
+constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kWaybackNames = {
+    {{"original", "url"}, {"mimetype", "mime"}, {"statuscode", "status"}}};
+
+// Python writes a byte that is not UTF-8 as half of a surrogate pair, and other indexers write the byte
+// itself.
+std::string with_valid_unicode(std::string_view text) {
+  static const boost::regex escapes(R"((\\ud[89ab]..\\ud[c-f]..|\\[^u])|\\ud[89a-f]..)", boost::regex::icase);
+  const auto mend = [](const boost::smatch& escape) {
+    return escape[1].matched ? escape.str() : R"(\ufffd)";
+  };
+  return boost::regex_replace(Json::parse(to_text(Json(text), -1)).get<std::string>(), escapes, mend);
+}
+
+// Lines come from the web, and a tree takes many times the memory of its text.
+Json parse_object(std::string_view text) {
+  constexpr size_t kMostTokens = 1000;
+  struct TooComplex : std::exception {};
+  size_t tokens = 0;
+  const auto count = [&](int /*depth*/, Json::parse_event_t /*event*/, Json& /*value*/) {
+    if (++tokens > kMostTokens) throw TooComplex();
+    return true;
+  };
+  try {
+    return Json::parse(text, count, false);
+  } catch (const TooComplex&) {
+    return {};
+  }
+}
+
+// Whether JSON in ASCII has it as it is. With no early exit, the loop runs on vectors.
+bool needs_no_escape(std::string_view text) {
+  uint8_t found = 0;
+  for (const char byte : text) {
+    found |= static_cast<uint8_t>(static_cast<uint8_t>(byte - ' ') > '~' - ' ') |
+             static_cast<uint8_t>(byte == '"') | static_cast<uint8_t>(byte == '\\');
+  }
+  return found == 0;
+}
+
+// Both skip spaces first.
+bool take_sign(std::string_view& text, char sign) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  return take_prefix(text, {&sign, 1});
+}
+
+bool take_plain_string(std::string_view& text, std::string_view& value) {
+  if (!take_sign(text, '"')) return false;
+  value = text.substr(0, text.find('"'));
+  text.remove_prefix(value.size());
+  return take_sign(text, '"') && needs_no_escape(value);
+}
+
+// Nearly every line has only a few strings without escapes, and a tree of those would take most of a scan's
+// time.
+bool read_plain_object(std::string_view text, std::vector<CdxField>& fields) {
+  constexpr size_t kMostFields = 20;
+  fields.reserve(kMostFields);
+  if (!take_sign(text, '{')) return false;
+  do {
+    CdxField field;
+    if (!take_plain_string(text, field.name) || !take_sign(text, ':') ||
+        !take_plain_string(text, field.value) || fields.size() == kMostFields ||
+        std::ranges::count(fields, field.name, &CdxField::name) > 0)
+      return false;
+    fields.push_back(field);
+  } while (take_sign(text, ','));
+  return take_sign(text, '}') && trimmed(text, " \r").empty();
+}
+
+}  // namespace
+
+CdxLine::CdxLine(std::string_view text)
+    : text_(text), urlkey_(take_word(text)), timestamp_(take_word(text)), rest_(text) {}
+
+std::span<const CdxField> CdxLine::fields() const {
+  if (!fields_.empty()) return fields_;
+  const std::initializer_list<CdxField> first = {{"urlkey", urlkey_}, {"timestamp", timestamp_}};
+  if (is_cdxj()) {
+    fields_ = first;
+    is_understood_ = read_plain_object(rest_, fields_);
+    if (!is_understood_) {
+      fields_ = first;
+      is_understood_ = read_any_object();
+    }
+  } else {
+    CdxColumns columns = parse_cdx_columns(urlkey_, rest_);
+    fields_ = std::move(columns.fields);
+    fields_.insert(fields_.begin(), first);
+    is_understood_ = columns.is_whole;
+  }
+  if (!is_understood_ && !rest_.empty()) fields_.push_back({"rest", rest_});
+  return fields_;
+}
+
+bool CdxLine::read_any_object() const {
+  Json object = parse_object(rest_);
+  if (object.is_discarded() && rest_.size() <= kMostMendedBytes)
+    object = parse_object(with_valid_unicode(rest_));
+  if (!object.is_object()) return false;
+  for (const auto& [name, value] : object.items()) {
+    if (name == "urlkey" || name == "timestamp") continue;
+    fields_.push_back({keep(name),
+                       keep(value.is_string() ? std::move(value.get_ref<std::string&>()) : value.dump()),
+                       value.is_string()});
+  }
+  return true;
+}
+
+std::optional<std::string_view> CdxLine::field(std::string_view name) const {
+  if (name == "urlkey") return urlkey_;
+  if (name == "timestamp") return timestamp_;
+  const std::span<const CdxField> all = fields();
+  auto found = std::ranges::find(all, name, &CdxField::name);
+  for (const auto& [waybacks, pywbs] : kWaybackNames) {
+    if (found == all.end() && pywb_name(name) == pywbs)
+      found = std::ranges::find(all, name == pywbs ? waybacks : pywbs, &CdxField::name);
+  }
+  return found == all.end() ? std::nullopt : std::optional(found->value);
+}
+
+bool CdxLine::is_understood() const {
+  fields();
+  return is_understood_;
+}
+
+std::optional<std::string_view> CdxLine::certain_field(std::string_view name) const {
+  constexpr size_t kShownBytes = 200;
+  const std::optional<std::string_view> value = field(name);
+  if (!value && !is_understood() && !rest_.empty()) {
+    fail(Fault::kUsage,
+         "the field '{}' cannot be told in a line that is neither simple CDXJ nor CDX with clear columns. "
+         "Ask for "
+         "it as stored, or index it again without spaces in its values: {}",
+         name, text_.substr(0, kShownBytes));
+  }
+  return value;
+}
+
+void CdxLine::check_can_have(std::string_view name) const {
+  if (name == "rest" || field(name)) return;
+  if (!is_cdxj() && std::ranges::count(cdx_column_names(), pywb_name(name)) == 0) {
+    fail(Fault::kUsage, "CDX lines have no field '{}', but urlkey, timestamp, {}", name,
+         fmt::join(cdx_column_names(), ", "));
+  }
+}
+
+void CdxLine::set_field(std::string_view name, std::string_view value) {
+  fields();
+  const auto found = std::ranges::find(fields_, name, &CdxField::name);
+  const CdxField field{keep(std::string(name)), keep(std::string(value))};
+  (found == fields_.end() ? fields_.emplace_back() : *found) = field;
+}
+
+void add_json(std::string& out, std::string_view text, bool is_string, bool in_ascii) {
+  if (is_string && needs_no_escape(text)) {
+    ((out += '"') += text) += '"';
+  } else {
+    out +=
+        (is_string ? Json(text) : Json::parse(text)).dump(-1, ' ', in_ascii, Json::error_handler_t::replace);
+  }
+}
+
+std::string to_json_line(std::span<const CdxField> fields) {
+  constexpr size_t kUsualBytes = 512;
+  std::string line;
+  line.reserve(kUsualBytes);
+  line += '{';
+  for (const CdxField& field : fields) {
+    if (line.size() > 1) line += ',';
+    add_json(line, field.name, true, true);
+    add_json(line += ':', field.value, field.is_string, true);
+  }
+  line += "}\n";
+  return line;
+}
+
+std::string_view pywb_name(std::string_view name) {
+  for (const auto& [waybacks, pywbs] : kWaybackNames) {
+    if (name == waybacks) return pywbs;
+  }
+  return name;
+}
+
+}  // namespace prefixsort

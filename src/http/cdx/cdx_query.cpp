@@ -1,0 +1,235 @@
+#include "http/cdx/cdx_query.h"
+
+#include <boost/regex.hpp>
+#include <chrono>
+
+#include "base/clock.h"
+#include "base/error.h"
+#include "http/ascii.h"
+#include "http/cdx/cdx_time.h"
+#include "http/cdx/surt.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kMostUrlBytes = 16 << 10;   // but a POST's body may fill the request
+constexpr size_t kMostItems = 32;            // filters, collapses or fields
+constexpr size_t kMostTimestampDigits = 17;  // with milliseconds
+
+// pywb fills in a template, so it sends an option that is not set as an empty one.
+std::string option(const Target& target, const std::string& name) { return target.text(name).value_or(""); }
+
+std::vector<std::string> repeated_option(const Target& target, const std::string& name) {
+  std::vector<std::string> texts = target.texts(name);
+  std::erase(texts, "");
+  if (texts.size() > kMostItems) fail(Fault::kUsage, "{} may be given {} times", name, kMostItems);
+  return texts;
+}
+
+std::string timestamp_option(const Target& target, const std::string& name) {
+  std::string text = option(target, name);
+  if (!text.empty() && (!is_digits(text) || text.size() > kMostTimestampDigits))
+    fail(Fault::kUsage, "{} must be the first digits of YYYYMMDDhhmmssSSS, not '{}'", name, text);
+  return text;
+}
+
+// pywb's key for a form leaves out line ends, tabs and trailing spaces, but its request has them escaped,
+// just as it has the escapes in a JSON body, which the key keeps.
+std::string without_white_space(const std::string& url) {
+  static const boost::regex breaks("%0[9AD]", boost::regex::icase);
+  std::string rest = boost::regex_replace(url, breaks, "");
+  while (rest.ends_with("%20") || rest.ends_with("%0B") || rest.ends_with("%0C"))
+    rest.resize(rest.size() - 3);
+  return rest;
+}
+
+// JSON takes six bytes for each.
+void check_escapes(const CdxLine& line) {
+  constexpr int kMostEscapes = 128 << 10;
+  const auto is_escaped = [](char byte) { return static_cast<uint8_t>(byte - ' ') > '~' - ' '; };
+  if (line.text().size() > kMostEscapes && std::ranges::count_if(line.text(), is_escaped) > kMostEscapes)
+    fail(Fault::kUsage, "a line has over {} bytes that are not printable ASCII; ask for it as stored",
+         kMostEscapes);
+}
+
+}  // namespace
+
+std::vector<std::string_view> CdxQuery::parameters() {
+  return split(
+      "url alt_url matchType from to limit fastLatest sort closest reverse filter collapse collapseTime "
+      "resolveRevisits page pageSize showNumPages resumeKey showResumeKey output fl gzip",
+      ' ');
+}
+
+CdxQuery::CdxQuery(const Target& target, bool takes_other_key)
+    : from_(timestamp_option(target, "from")),
+      to_(timestamp_option(target, "to")),
+      resolves_revisits_(target.flag("resolveRevisits")),
+      gzip_(target.flag("gzip")) {
+  // A capture that has no milliseconds is at their start.
+  while (from_.size() > kSecondsDigits && from_.ends_with('0')) from_.pop_back();
+  take_scope(target, takes_other_key);
+  take_order(target);
+  take_window(target);
+  take_collapses(target);
+  take_output(target);
+  for (const std::string& filter : repeated_option(target, "filter"))
+    filters_.emplace_back(filter, window_.shows_resume_key);
+}
+
+void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
+  const bool has_body = !option(target, "alt_url").empty();
+  const std::string text = option(target, has_body ? "alt_url" : "url");
+  std::string_view url = text;
+  std::string type = option(target, "matchType");
+  // pywb has taken the wildcard off what it sends with a matchType.
+  const auto may_be = [&](std::string_view wanted) { return type.empty() || (type == wanted && !has_body); };
+  if (may_be("domain") && take_prefix(url, "*.")) {
+    type = "domain";
+  } else if (may_be("prefix") && url.ends_with('*')) {
+    type = "prefix";
+    url.remove_suffix(1);
+  }
+  if (url.empty() || (url.size() > kMostUrlBytes && !has_body))
+    fail(Fault::kUsage, "url must be a URL of up to {} bytes, as in url=example.org/*", kMostUrlBytes);
+
+  std::string key = to_surt(url);
+  // Python, and so pywb, writes "straße" as "strasse". Browsers do not.
+  const std::string folded = to_surt(url, true);
+  if (folded != key) usual_prefix_ = key.substr(0, key.find(")/"));
+  if (usual_prefix_ && takes_other_key) key = folded;
+  const std::string host = key.substr(0, key.find(")/"));
+  if (type.empty() || type == "exact") {
+    // Java indexers give a DNS record the key of its host's home page.
+    const bool is_dns = key.starts_with("dns:");
+    const std::string other = is_dns ? java_dns_key(url.substr(url.find(':') + 1))
+                                     : (has_body ? to_surt(without_white_space(text)) : key);
+    if (other != key && !usual_prefix_) {
+      usual_prefix_ = key + " ";
+      if (takes_other_key) key = other;
+    }
+    if (takes_other_key && is_dns) filters_.emplace_back("~url:[Dd][Nn][Ss]:", false);
+    bounds_.from = key + " " + from_;
+    if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
+    bounds_.keep_prefix(url_prefix_.emplace(key + " "));
+  } else if (type == "prefix") {
+    bounds_.keep_prefix(to_surt_prefix(url, takes_other_key));
+  } else if (type == "host") {
+    bounds_.keep_prefix(host + ")/");
+  } else if (type == "domain") {
+    bounds_ = {host + ")/", host + "-"};  // the comma before a subdomain is the byte below the dash
+  } else {
+    fail(Fault::kUsage, "matchType must be exact, prefix, host or domain, not '{}'", type);
+  }
+}
+
+void CdxQuery::take_order(const Target& target) {
+  const std::string sort = option(target, "sort");
+  if (!sort.empty() && sort != "regular" && sort != "reverse" && sort != "closest")
+    fail(Fault::kUsage, "sort must be reverse or closest, not '{}'", sort);
+  if (sort == "closest" && !target.text("closest"))
+    fail(Fault::kUsage, "sort=closest needs closest=TIMESTAMP");
+  reverse_ = sort == "reverse" || target.flag("reverse");
+  if (option(target, "closest") == "now") {
+    closest_ms_ = unix_ms();
+  } else if (const std::string closest = timestamp_option(target, "closest"); !closest.empty()) {
+    closest_ms_ = unix_ms_of(closest);
+  }
+  if (reverse_ && closest_ms_) fail(Fault::kUsage, "give closest or reverse order, not both");
+}
+
+void CdxQuery::take_window(const Target& target) {
+  constexpr uint64_t kMostPageBlocks = 1'000'000;
+  if (const auto text = target.text("limit")) {
+    std::string_view digits = *text;
+    window_.from_end = take_prefix(digits, "-");
+    window_.limit = parse_number("limit", digits);
+  }
+  window_.page = target.number("page");
+  window_.page_blocks = target.number("pageSize").value_or(window_.page_blocks);
+  if (window_.page_blocks == 0 || window_.page_blocks > kMostPageBlocks)
+    fail(Fault::kUsage, "pageSize must be from 1 to {}", kMostPageBlocks);
+  window_.shows_pages = target.flag("showNumPages");
+  window_.shows_resume_key = target.flag("showResumeKey");
+  const std::string resume_key = option(target, "resumeKey");
+  const bool resumes = window_.shows_resume_key || !resume_key.empty();
+  if (is_sorted() && (resumes || window_.from_end))
+    fail(Fault::kUsage, "a resume key or a negative limit needs the table's order, not reverse or closest");
+  if (resumes && window_.page) fail(Fault::kUsage, "give page or a resume key, not both");
+  if (resume_key.empty()) return;
+  window_.start = ResumeKey::parse(resume_key);
+  bounds_.from = std::max(bounds_.from, window_.start.from);
+}
+
+void CdxQuery::take_collapses(const Target& target) {
+  for (const std::string& text : repeated_option(target, "collapse")) {
+    const size_t colon = text.find(':');
+    if (is_digits(text.substr(0, colon)))
+      fail(Fault::kUsage, "collapse={} must name its field, not number it", text);
+    collapser_.add_field(text.substr(0, colon),
+                         colon == std::string::npos
+                             ? SIZE_MAX
+                             : parse_number("the length in collapse", text.substr(colon + 1)));
+  }
+  collapser_.set_time_digits(target.number("collapseTime").value_or(0));
+}
+
+void CdxQuery::take_output(const Target& target) {
+  const std::string output = option(target, "output");
+  std::string list = option(target, "fl");
+  // Only wayback has resume keys, and its clients take the columns by position.
+  if (list.empty() && output.empty() && window_.shows_resume_key)
+    list = "urlkey,timestamp,original,mimetype,statuscode,digest,length";
+  for (const std::string_view name : split(list, ',')) {
+    if (fields_.size() == kMostItems) fail(Fault::kUsage, "fl may name {} fields", kMostItems);
+    if (std::ranges::count(fields_, pywb_name(name), pywb_name) > 0)
+      fail(Fault::kUsage, "fl names {} twice", name);
+    fields_.emplace_back(name);
+  }
+  if (output == "json") {
+    output_ = Output::kJson;
+  } else if (output == "text" || (!fields_.empty() && (output.empty() || output == "cdxj"))) {
+    output_ = Output::kText;
+  } else if (output == "cdxj") {
+    output_ = Output::kCdxj;
+  } else if (!output.empty()) {
+    fail(Fault::kUsage, "output must be json, cdxj or text, not '{}'", output);
+  }
+}
+
+bool CdxQuery::matches(const CdxLine& line) const {
+  MatchTime time;
+  return line.timestamp() >= from_ && line.timestamp().substr(0, to_.size()) <= to_ &&
+         std::ranges::all_of(filters_, [&](const CdxFilter& filter) { return filter.passes(line, time); });
+}
+
+CdxQuery::Rank CdxQuery::rank(const CdxLine& line, int64_t position) const {
+  if (!closest_ms_) return {0, -position};
+  return {std::abs(unix_ms_of(line.timestamp()) - *closest_ms_), position};
+}
+
+std::string CdxQuery::format(const CdxLine& line) const {
+  if (output_ == Output::kStored && !resolves_revisits_) return fmt::format("{}\n", line.text());
+  const bool gives_cdxj = output_ == Output::kCdxj || (output_ == Output::kStored && line.is_cdxj());
+  if (gives_cdxj || output_ == Output::kJson) check_escapes(line);
+  if (gives_cdxj)
+    return fmt::format("{} {} {}", line.urlkey(), line.timestamp(), to_json_line(line.fields().subspan(2)));
+  if (output_ == Output::kJson) {
+    std::vector<CdxField> chosen;
+    for (const std::string& name : fields_) {
+      if (const auto value = line.certain_field(name)) chosen.push_back({name, *value});
+    }
+    return to_json_line(fields_.empty() ? line.fields() : chosen);
+  }
+  if (fields_.empty() && !line.is_understood()) return fmt::format("{}\n", line.text());
+  std::vector<std::string_view> values;
+  for (const std::string& name : fields_) values.push_back(line.certain_field(name).value_or("-"));
+  if (fields_.empty()) {
+    for (const CdxField& field : line.fields()) values.push_back(field.value);
+  }
+  std::string text = fmt::to_string(fmt::join(values, " "));
+  std::ranges::replace(text, '\n', ' ');  // a JSON string may have one
+  return text + "\n";
+}
+
+}  // namespace prefixsort

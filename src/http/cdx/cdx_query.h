@@ -1,0 +1,77 @@
+#pragma once
+
+#include "client/reading/key_bounds.h"
+#include "http/cdx/cdx_filter.h"
+#include "http/cdx/cdx_scan.h"
+#include "http/target.h"
+
+namespace prefixsort {
+
+// A request to the CDX server, as docs/cdx.md describes it.
+class CdxQuery {
+ public:
+  static std::vector<std::string_view> parameters();
+  // Throws kUsage, naming the parameter.
+  explicit CdxQuery(const Target& target, bool takes_other_key = false);
+
+  // Set if an indexer may have given the URL another key. That is to be taken if no line starts with this.
+  const std::optional<std::string>& usual_prefix() const { return usual_prefix_; }
+
+  // The lines that may match.
+  const KeyBounds& bounds() const { return bounds_; }
+  // What is before their timestamps, if they are of one URL.
+  const std::optional<std::string>& url_prefix() const { return url_prefix_; }
+  bool matches(const CdxLine& line) const;
+  const CdxCollapser& collapser() const { return collapser_; }
+  bool resolves_revisits() const { return resolves_revisits_; }
+
+  // Which of the matches are wanted.
+  struct Window {
+    uint64_t limit = UINT64_MAX;
+    bool from_end = false;
+    std::optional<uint64_t> page;
+    uint64_t page_blocks = 5;  // as in pywb
+    bool shows_pages = false;
+    ResumeKey start;
+    bool shows_resume_key = false;
+  };
+  const Window& window() const { return window_; }
+
+  // If the answer is not in the table's order, it is in the order of these.
+  using Rank = std::pair<int64_t, int64_t>;
+  bool is_reversed() const { return reverse_; }
+  bool is_sorted() const { return reverse_ || closest_ms_; }
+  const std::optional<int64_t>& closest_ms() const { return closest_ms_; }
+  Rank rank(const CdxLine& line, int64_t position) const;
+
+  bool wants_json() const { return output_ == Output::kJson; }
+  bool wants_gzip() const { return gzip_; }
+  // With its LF.
+  std::string format(const CdxLine& line) const;
+
+ private:
+  enum class Output : uint8_t { kStored, kJson, kCdxj, kText };
+
+  void take_scope(const Target& target, bool takes_other_key);
+  void take_order(const Target& target);
+  void take_window(const Target& target);
+  void take_collapses(const Target& target);
+  void take_output(const Target& target);
+
+  KeyBounds bounds_;
+  std::optional<std::string> url_prefix_;
+  std::string from_;
+  std::string to_;
+  std::optional<std::string> usual_prefix_;
+  std::vector<CdxFilter> filters_;
+  CdxCollapser collapser_;
+  Window window_;
+  bool reverse_ = false;
+  std::optional<int64_t> closest_ms_;
+  Output output_ = Output::kStored;
+  std::vector<std::string> fields_;  // empty for all
+  bool resolves_revisits_;
+  bool gzip_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <vector>
+
+#include "base/keyed_hash.h"
+#include "http/cdx/cdx_line.h"
+
+namespace prefixsort {
+
+// What a scan of captures remembers from one line to the next. Each takes lines in the table's order.
+
+// `collapse` and `collapseTime`, as in wayback-cdx-server.
+class CdxCollapser {
+ public:
+  // Of neighbours that agree in the first `bytes` of the field, only the first is kept. Lines that lack it
+  // stay.
+  void add_field(std::string name, size_t bytes) { fields_.push_back({std::move(name), bytes, {}}); }
+  // Of a URL's captures that agree in so many digits, the first and each with a lower status than all before.
+  void set_time_digits(size_t digits) { time_digits_ = digits; }
+
+  // How many of the line's copies stay.
+  uint64_t kept(const CdxLine& line, uint64_t copies);
+  // Whether it would now be in the same state if it had begun at any earlier line.
+  bool is_settled() const { return settled_ == fields_.size() + (time_digits_ == 0 ? 0 : 2); }
+
+ private:
+  bool keeps(const CdxLine& line);
+
+  struct Field {
+    std::string name;
+    size_t bytes;
+    std::optional<Hash128> last;
+  };
+  std::vector<Field> fields_;
+  size_t time_digits_ = 0;
+  std::string last_time_;
+  unsigned best_status_ = 0;
+  size_t settled_ = 0;  // how many are, of each field's `last` and those two, in that order
+};
+
+// `resolveRevisits`: a revisit takes its type and status from an earlier capture with the same digest, and
+// every line gains `orig.length`, `orig.offset` and `orig.filename`.
+class RevisitResolver {
+ public:
+  void resolve(CdxLine& line);
+
+ private:
+  struct Original {
+    Hash128 digest;
+    std::string line;
+  };
+  std::list<Original> originals_;  // the one whose digest was seen longest ago comes first
+  std::map<Hash128, std::list<Original>::iterator> by_digest_;
+  size_t bytes_ = 0;
+};
+
+// A place among lines: a line, less some of its copies. It is as good in a later version, which need not have
+// that line, unless it is too long to be spelt out.
+struct ResumeKey {
+  // Throws kUsage.
+  static ResumeKey parse(std::string_view text);
+  static ResumeKey of(std::string_view line, uint64_t copies);
+  // Needs no escapes in a URL.
+  std::string text() const;
+
+  // Takes each line from `from` on, once, and returns how many of its copies lie before the place.
+  uint64_t pass(std::string_view line, uint64_t count);
+  // At the end of the lines. Both throw kUsage if the place cannot be found.
+  void check_passed() const;
+
+  std::string from;
+  uint64_t copies = 0;
+  std::optional<uint64_t> long_line;  // its checksum, if `from` is only its start
+};
+
+}  // namespace prefixsort

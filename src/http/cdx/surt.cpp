@@ -1,0 +1,214 @@
+#include "http/cdx/surt.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <boost/regex.hpp>
+#include <charconv>
+#include <ranges>
+
+#include "base/error.h"
+#include "http/ascii.h"
+#include "http/cdx/punycode.h"
+
+namespace prefixsort {
+namespace {
+
+// Escapes may be nested, as in %2541, so each byte that is undone may complete another.
+std::string unescape_fully(std::string_view text) {
+  std::string plain;
+  plain.reserve(text.size());
+  for (const char byte : text) {
+    plain += byte;
+    for (uint8_t value = 0; plain.size() >= 3 && plain[plain.size() - 3] == '%';) {
+      const char* const end = plain.data() + plain.size();
+      if (std::from_chars(end - 2, end, value, 16).ptr != end) break;
+      plain.replace(plain.size() - 3, 3, 1, static_cast<char>(value));
+    }
+  }
+  return plain;
+}
+
+std::string escape_in_lower_case(std::string_view plain) {
+  std::string text;
+  text.reserve(plain.size());
+  for (const char byte : lower_case(plain)) {
+    const auto value = static_cast<uint8_t>(byte);
+    if (value <= ' ' || value >= 0x7f || byte == '#' || byte == '%') {
+      text += fmt::format("%{:02x}", value);
+    } else {
+      text += byte;
+    }
+  }
+  return text;
+}
+
+std::vector<std::string_view> split_keeping_empty(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  for (const auto piece : std::views::split(text, separator)) pieces.emplace_back(piece.begin(), piece.end());
+  return pieces;
+}
+
+std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_www = false) {
+  std::string host = normalize_host(unescape_fully(escaped), folds_all);
+  // An address may be written as one number, of which the low 32 bits count, or in octal.
+  if (is_digits(host)) {
+    uint32_t number = 0;
+    for (const char digit : host) number = (10 * number) + static_cast<uint32_t>(digit - '0');
+    host = std::to_string(number);
+  }
+  if (in_addr address{}; host.find_first_not_of("0123456789.") == std::string::npos &&
+                         ::inet_aton(host.c_str(), &address) != 0) {
+    const auto bytes = std::bit_cast<std::array<uint8_t, 4>>(address);
+    host = fmt::to_string(fmt::join(bytes, "."));
+  }
+  std::vector<std::string> labels;
+  for (const std::string_view label : split(host, '.'))
+    labels.push_back(escape_in_lower_case(to_punycode(label)));
+  static const boost::regex www("www\\d*");
+  if (!keeps_www && labels.size() > 1 && labels[0].starts_with("www") && boost::regex_match(labels[0], www))
+    labels.erase(labels.begin());
+  return fmt::to_string(fmt::join(labels.rbegin(), labels.rend(), ","));
+}
+
+// pywb's HTTP library escapes those around an IPv6 address.
+std::string with_plain_brackets(std::string_view host) {
+  static const boost::regex escaped("%5B(.*)%5D(.*)", boost::regex::icase);
+  boost::cmatch match;
+  if (!host.starts_with('%') || !boost::regex_match(host.begin(), host.end(), match, escaped))
+    return std::string(host);
+  return fmt::format("[{}]{}", match.str(1), match.str(2));
+}
+
+std::string without_session(const std::string& text, const boost::regex& session) {
+  try {
+    return boost::regex_replace(text, session, "$1$2");
+  } catch (const std::runtime_error&) {
+    fail(Fault::kUsage, "the URL repeats the start of a session id too often to be given a key");
+  }
+}
+
+std::string canonical_path(std::string_view escaped) {
+  const std::string plain = unescape_fully(escaped);
+  std::vector<std::string_view> steps;
+  for (const std::string_view step :
+       split_keeping_empty(std::string_view(plain).substr(plain.empty() ? 0 : 1), '/')) {
+    if (step == ".." && !steps.empty()) {
+      steps.pop_back();
+    } else if (step != ".") {
+      steps.push_back(step);
+    }
+  }
+  std::erase(steps, "");
+  std::string path = escape_in_lower_case(fmt::format("/{}", fmt::join(steps, "/")));
+  static const std::array sessions = {
+      boost::regex(R"(^(.*/)\((?:[a-z]\([0-9a-z]{24}\))+\)/([^?]+\.aspx.*)$)"),
+      boost::regex(R"(^(.*/)\([0-9a-z]{24}\)/([^?]+\.aspx.*)$)")};
+  for (const boost::regex& session : sessions) {
+    if (path.find("/(") != std::string::npos) path = without_session(path, session);
+  }
+  return path;
+}
+
+std::string canonical_query(std::string_view escaped) {
+  std::string query = escape_in_lower_case(unescape_fully(escaped));
+  const auto session = [](std::string_view id) {
+    return boost::regex(fmt::format("^(.*){}(?:&(.*))?$", id));
+  };
+  static const std::array sessions = {session("jsessionid=[0-9a-z]{32}"), session("phpsessid=[0-9a-z]{32}"),
+                                      session("sid=[0-9a-z]{32}"), session("aspsessionid[a-z]{8}=[a-z]{24}"),
+                                      session("cfid=[^&]+&cftoken=[^&]+")};
+  for (const boost::regex& id : sessions) {
+    if (query.find("id") != std::string::npos) query = without_session(query, id);
+  }
+  std::vector<std::string_view> arguments = split_keeping_empty(query, '&');
+  std::ranges::sort(arguments, {}, [](std::string_view argument) {
+    const size_t equals = std::min(argument.find('='), argument.size());
+    return std::pair(argument.substr(0, equals), argument.substr(equals));
+  });
+  return fmt::to_string(fmt::join(arguments, "&"));
+}
+
+// Takes the scheme off. Without one, and in "example.org:8080/", it is http.
+std::string take_scheme(std::string_view& url) {
+  static const boost::regex scheme(R"((?:https?://(?=https?://))*([a-z][a-z0-9+.-]*):(?!\d+(?:[/?#]|$)))",
+                                   boost::regex::icase);
+  boost::cmatch match;
+  if (!boost::regex_search(url.begin(), url.end(), match, scheme, boost::match_continuous)) return "http";
+  url.remove_prefix(static_cast<size_t>(match.length()));
+  return lower_case(match.str(1));
+}
+
+std::string_view take_until(std::string_view& text, std::string_view ends) {
+  const std::string_view taken = text.substr(0, text.find_first_of(ends));
+  text.remove_prefix(taken.size());
+  return taken;
+}
+
+}  // namespace
+
+std::string java_dns_key(std::string_view host) {
+  return reverse_host(trimmed(host, "/"), false, true) + ")/";
+}
+
+std::string to_surt(std::string_view url, bool folds_all) {
+  std::string clean(trimmed(url, " \t\r\n\v\f"));
+  std::erase_if(clean, [](char byte) { return byte == '\t' || byte == '\r' || byte == '\n'; });
+  std::string_view rest = clean;
+  const std::string scheme = take_scheme(rest);
+  if (scheme == "filedesc" || scheme == "warcinfo") return clean;
+  rest = rest.substr(0, rest.find('#'));
+
+  std::string key;
+  if (rest.starts_with("//") || scheme.starts_with("http")) {
+    rest.remove_prefix(scheme.starts_with("http") ? std::min(rest.find_first_not_of('/'), rest.size()) : 2);
+    const std::string_view authority = take_until(rest, "/?");
+    const std::string bracketed = with_plain_brackets(authority.substr(authority.rfind('@') + 1));
+    const std::string_view host = bracketed;
+    const size_t colon = std::min(host.find(':', host.starts_with('[') ? host.find(']') : 0), host.size());
+    std::string_view port = host.substr(colon);
+    port.remove_prefix(std::min(port.find_first_not_of(":0"), port.size()));
+    key = reverse_host(trimmed(host.substr(0, colon), "[]"), folds_all);
+    const bool is_usual = (scheme == "http" && port == "80") || (scheme == "https" && port == "443");
+    if (!port.empty() && !is_usual) key += fmt::format(":{}", port);
+  }
+  const std::string_view path = take_until(rest, "?");
+  if (key.empty()) {  // as in dns:example.org
+    key = fmt::format("{}:{}", scheme, escape_in_lower_case(unescape_fully(path)));
+    if (path.size() > 1 && key.ends_with('/')) key.pop_back();
+  } else {
+    key += ")" + canonical_path(path);
+  }
+  const std::string query = canonical_query(rest.substr(rest.empty() ? 0 : 1));
+  return query.empty() ? key : key + "?" + query;
+}
+
+std::string to_surt_prefix(std::string_view url, bool folds_all) {
+  std::string key = to_surt(url, folds_all);
+  // A key has lost its last slash or question mark, but the prefix means it.
+  if ((url.ends_with('/') || url.ends_with('?')) && key.back() != url.back()) key += url.back();
+  return key;
+}
+
+std::set<std::string> prefixes_of_urls(std::string_view pattern) {
+  std::string_view url = trimmed(pattern);
+  const bool is_domain = take_prefix(url, "*.");
+  const bool is_prefix = url.ends_with('*');
+  if (is_prefix) url.remove_suffix(1);
+  std::set<std::string> prefixes;
+  for (const bool folds_all : {false, true}) {
+    const std::string key = is_prefix ? to_surt_prefix(url, folds_all) : to_surt(url, folds_all);
+    const std::string host = key.substr(0, key.find(")/"));
+    const bool is_host = (is_domain || is_prefix) && key == host + ")/";
+    if (host.ends_with(':') || host.find('*') != std::string::npos || (is_domain && !is_host))
+      fail(Fault::kUsage, "'{}' is no pattern of URLs; write example.org/a, example.org/a/* or *.example.org",
+           pattern);
+    prefixes.insert(is_domain || is_prefix ? key : key + " ");
+    if (is_host && host.find(':') == std::string::npos) prefixes.insert(host + ":");
+    if (is_domain) prefixes.insert(host + ",");
+  }
+  return prefixes;
+}
+
+}  // namespace prefixsort
