@@ -116,14 +116,22 @@ use_core(commands)
 add_executable(prefixsort)
 target_link_libraries(prefixsort PRIVATE commands)
 
+# The real leader on simulated nodes, for tests and a benchmark.
+file(GLOB simulation_sources CONFIGURE_DEPENDS tests/simulation/*.cpp)
+list(FILTER simulation_sources EXCLUDE REGEX "_test\\.cpp$")
+add_library(simulation STATIC ${simulation_sources})
+use_core(simulation)
+target_include_directories(simulation PUBLIC tests)
+
 # One test program a folder, so that a change relinks little.
 # GoogleTest is linked by name, so that building the program alone does not need it.
 enable_testing()
 include(GoogleTest)
 add_custom_target(unit_tests)
-file(GLOB folders RELATIVE ${CMAKE_SOURCE_DIR}/src src/*)
-foreach(folder ${folders})
-  file(GLOB_RECURSE folder_tests CONFIGURE_DEPENDS src/${folder}/*_test.cpp)
+file(GLOB folders RELATIVE ${CMAKE_SOURCE_DIR} src/*)
+foreach(path ${folders} tests/simulation)
+  get_filename_component(folder ${path} NAME)
+  file(GLOB_RECURSE folder_tests CONFIGURE_DEPENDS ${path}/*_test.cpp)
   if(folder_tests)
     add_executable(${folder}_test ${folder_tests})
     use_core(${folder}_test gtest_main gtest)
@@ -135,6 +143,7 @@ foreach(folder ${folders})
     endif()
   endif()
 endforeach()
+target_link_libraries(simulation_test PRIVATE simulation)
 
 # Each C++ file in bench/ or tests/tools/ is a program of its own.
 file(GLOB programs CONFIGURE_DEPENDS bench/*.cpp tests/tools/*.cpp)
@@ -144,6 +153,7 @@ foreach(program ${programs})
   use_core(${name})
 endforeach()
 target_include_directories(local_sort_bench SYSTEM PRIVATE bench/no_openmp)
+target_link_libraries(simulate_scale PRIVATE simulation)
 
 # scripts/fuzz builds these for itself. Here they are kept compiling, and get their flags for the linters.
 file(GLOB fuzz_sources CONFIGURE_DEPENDS tests/fuzz/*.cpp)

@@ -82,7 +82,7 @@ On 272 real one-core machines, a first, a rewritten and two appended nights lost
 
 Fault seeds 420 and 777 of 0.4.0 reset connections at random. A node whose connection had just been reset was down at the verdict, and was named as crashed.
 Now the report waits until such a node either returns or has been silent for the whole limit. The commit does not wait. Both seeds passed in one run each, but a seed does not fix the timing of its
-faults. So `DownAtTheVerdict` in `src/simulation/recovery_test.cpp` forces the moment, for a node that is reset, one that stays away and one that restarts.
+faults. So `DownAtTheVerdict` in `tests/simulation/recovery_test.cpp` forces the moment, for a node that is reset, one that stays away and one that restarts.
 
 ## The rule in short
 

@@ -7,7 +7,7 @@ Several mechanisms made up for slow nodes, and a race had six conditions. Each w
 ## The last ranges
 
 The simulation gave every range the same time whatever else its node did, so it could not show a tail. A model was added in which a node's ranges share
-its speed. Origins are never the limit in it, and a race costs the others nothing, so it flatters racing. `src/simulation/tail_test.cpp` keeps it for 64 nodes. The figures here are from an
+its speed. Origins are never the limit in it, and a race costs the others nothing, so it flatters racing. `tests/simulation/tail_test.cpp` keeps it for 64 nodes. The figures here are from an
 earlier form, with ranges 15% off their weights, and are the exchange's time over the ideal, as means of 2 to 10 seeds.
 
 *Uneven* is 35% of the nodes at a half to full speed and 5% at a quarter to a half. *Late* has one node in 200, or one, drop to a tenth in the second half.

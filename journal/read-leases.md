@@ -66,7 +66,7 @@ Opening a table pins its version for 30 s. With ten commits a second that would 
 
 ## Checks
 
-`src/simulation/read_leases_test.cpp` runs the real classes among simulated nodes whose clocks drift, with cuts, pauses, restarts and elections. It also plants four flaws, and finds stale reads for each: no recall, none by a new leader,
+`tests/simulation/read_leases_test.cpp` runs the real classes among simulated nodes whose clocks drift, with cuts, pauses, restarts and elections. It also plants four flaws, and finds stale reads for each: no recall, none by a new leader,
 trust in a keeper that has just started, and vouching for an unsettled write. It does not take a keeper back in time.
 Seed 379 found a stand-in that showed a write which the next term had gone on without. Real keepers would have refused, since their configs name the term, but the rule now checks the term itself. 3,000 seeds pass.
 

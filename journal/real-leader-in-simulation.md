@@ -6,7 +6,7 @@ and neither had later nights.
 ## The shape
 
 `LeaderMachine` is all that a leader does, with no thread. It reaches the clock and the nodes through `LeaderEnv`, and the catalogue through
-`Catalog::Term`. `src/simulation` supplies both. Its nodes answer the real, serialized requests, and the leader lives on one of them.
+`Catalog::Term`. `tests/simulation` supplies both. Its nodes answer the real, serialized requests, and the leader lives on one of them.
 
 Real nodes on a simulated network would test more. But they work on real keys, files and threads, so they could reach neither thousands of seeds nor 300 TB.
 The price is that `simulation/nodes.cpp` and `tasks.cpp` must follow `node/` by hand.

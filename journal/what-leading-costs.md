@@ -5,7 +5,7 @@ On 800 real machines, leading took half of a core in 0.4.0, while the simulation
 
 ## The model
 
-`src/simulation/strain.h` adds what the simulation lacked. The leader's own code is the real one, and is timed.
+`tests/simulation/strain.h` adds what the simulation lacked. The leader's own code is the real one, and is timed.
 
 | | Busy night | Bad night | Basis |
 |---|---|---|---|

@@ -36,7 +36,7 @@ The jobs of the first two committed 4 to 5 s after a kill, and 7 to 8 s after a 
 
 The estimate also flips between audits, from what they saw to the ranges' whole keys. That was a wrong guess at the cause: the job decides at least once after each audit.
 
-`DeadNode` in `src/simulation/recovery_test.cpp` kills a node in 60 such jobs. With fewer stand-ins, the lost input takes longer to sort, at worst as long as it did at first.
+`DeadNode` in `tests/simulation/recovery_test.cpp` kills a node in 60 such jobs. With fewer stand-ins, the lost input takes longer to sort, at worst as long as it did at first.
 
 **What is left.** A job can still wait if earlier faults have spent the room, or if its heads cost nearly all that they earn. The bound then cannot pay, and a cut must not lift it.
 Jobs on random keys in the case `firewall-is-no-crash` can now pay, and for a while it passed without reading a report. It now judges every report, and goes on to `gen twins` keys, whose job has to wait.

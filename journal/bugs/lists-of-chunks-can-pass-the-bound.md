@@ -12,7 +12,7 @@ Such chunks that must go to another node, and each load that has any, are priced
 
 **Not chosen.** Pricing every chunk would refuse large datasets of URLs too, since before the sort the leader knows next to nothing of D. A rule by which a node finds its own chunks would need it to know who holds the other copies.
 
-**Tests.** `BlankLines` in `src/simulation/recovery_test.cpp`, with 0.6 and 2.5 TB a node. Real processes would take hours to load that.
+**Tests.** `BlankLines` in `tests/simulation/recovery_test.cpp`, with 0.6 and 2.5 TB a node. Real processes would take hours to load that.
 
 **Cost.** Blank chunks are not balanced between their holders. A job fails if over about 13,000 of them a node, or 850 GB, have moved since they were loaded. Loading them again cures that.
 

@@ -9,7 +9,7 @@ Opens took that lock one at a time, and got about two turns a second. Each also 
 **Fix.** Whoever holds the lock answers all opens that wait, so none waits for more than one step. Those whose connection has closed are dropped. After a long pass the leader rests from passes for as long again.
 A version's totals and part numbers are added up once.
 
-**Test.** The case `stress/readers-starve-behind-scans`, and `OpensThatWaitAreAnsweredByTheNextStep` in `src/simulation/recovery_test.cpp`.
+**Test.** The case `stress/readers-starve-behind-scans`, and `OpensThatWaitAreAnsweredByTheNextStep` in `tests/simulation/recovery_test.cpp`.
 The case can miss: in one run beside the fix, 0.6.0 failed no read but took 20 s for the 800. The fix took 2 s, in both of two runs.
 
 **Cost.** Repairs and moves on an overloaded leader get at most half of its time. Eight bytes for each range of each version.

@@ -12,4 +12,4 @@ Found by a tester (a model). It outlived [an earlier fix](undiallable-node-costs
 
 **Cost.** A lock for each reply in the control lane.
 
-**A listing that cannot be paid for.** If resets had spent the bytes for asking a node again, the job waited with no end, and named no cause. A fixer found that by reading. The job now holds an audit, says what it waits for, and fails after `--patience`. `src/simulation/recovery_test.cpp` has the test.
+**A listing that cannot be paid for.** If resets had spent the bytes for asking a node again, the job waited with no end, and named no cause. A fixer found that by reading. The job now holds an audit, says what it waits for, and fails after `--patience`. `tests/simulation/recovery_test.cpp` has the test.
