@@ -4,10 +4,10 @@
 
 #include <map>
 
+#include "export/gzip_writer.h"
 #include "http/cdx/cdx_matches.h"
 #include "http/cdx/cdx_pages.h"
 #include "http/cdx/cdx_time.h"
-#include "http/cdx/gzip_writer.h"
 #include "http/http_error.h"
 #include "http/read_response.h"
 
@@ -72,7 +72,7 @@ class CdxSearch {
       head.content_type = query_.wants_json() ? "text/x-ndjson" : "text/plain; charset=utf-8";
     if (query_.wants_gzip()) {
       head.fields["Content-Encoding"] = "gzip";
-      gzip_.emplace([this](std::string_view packed) { response_.write(packed); });
+      gzip_.emplace(Z_BEST_SPEED);
     }
     response_.start(tables_.summary(), std::move(head));
     if (window_.shows_pages || window_.page) {
@@ -80,7 +80,7 @@ class CdxSearch {
     } else {
       write_lines();
     }
-    if (gzip_) gzip_->finish();
+    if (gzip_) write({}, true);
   }
 
  private:
@@ -223,7 +223,10 @@ class CdxSearch {
     return count;
   }
 
-  void write(std::string_view text) { gzip_ ? gzip_->write(text) : response_.write(text); }
+  void write(std::string_view text, bool ends = false) {
+    if (!gzip_) return response_.write(text);
+    gzip_->pack(text, ends, [this](std::string_view packed) { response_.write(packed); });
+  }
 
   const CdxQuery& query_;
   const CdxQuery::Window& window_ = query_.window();
