@@ -314,13 +314,9 @@ Pulled pull(const Path& path) {
   fail_of_rivalry();
 }
 
-bool has_leader(const ClusterFile& cluster) try {
+bool has_leader(const ClusterFile& cluster) {
   ClusterClient client(cluster);
-  fetch_status(client, {.patience_ms = kLeaderMs});
-  return true;
-} catch (const Error& error) {
-  if (error.fault() != Fault::kUnreachable) throw;
-  return false;
+  return try_status(client, kLeaderMs).has_value();
 }
 
 // Only a leader knows how much the tables and takedowns need.

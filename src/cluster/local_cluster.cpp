@@ -127,12 +127,7 @@ class Startup {
   }
 
   const Started* find_late_node(ClusterClient& client) const {
-    pb::StatusReply status;
-    try {
-      status = fetch_status(client, {.patience_ms = kProbeMs});
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kUnreachable) throw;
-    }
+    const pb::StatusReply status = try_status(client, kProbeMs).value_or(pb::StatusReply());
     // The pid tells a restarted node from its earlier life, which the leader may still take for up.
     for (int node = 0; node < static_cast<int>(nodes_.size()); ++node)
       if (!is_up(status, node) || static_cast<pid_t>(status.nodes(node).pid()) != nodes_[node].process.pid())

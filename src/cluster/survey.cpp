@@ -23,15 +23,6 @@ std::optional<pid_t> running_pid(const Path& pid_file) {
   return process && process->is_running() ? std::optional(process->pid()) : std::nullopt;
 }
 
-std::optional<pb::StatusReply> ask_leader(ClusterClient& client) {
-  try {
-    return fetch_status(client, {.patience_ms = kLeaderMs});
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kUnreachable) throw;
-    return std::nullopt;
-  }
-}
-
 // Whether the keepers that have the last write are of another founding.
 bool is_foreign(const keeper::Answer& own, const KeeperAnswers& keepers) {
   return std::ranges::any_of(keepers, [&](const auto& entry) {
@@ -120,7 +111,7 @@ Json survey_cluster(const ClusterFile& cluster) {
   auto asked_keepers = std::async(std::launch::async, [&] {
     return ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()});
   });
-  const auto status = may_have_nodes_running(cluster) ? ask_leader(client) : std::nullopt;
+  const auto status = may_have_nodes_running(cluster) ? try_status(client, kLeaderMs) : std::nullopt;
   // With no leader to vouch for them, the nodes are asked one by one.
   const std::vector<bool> answers =
       status ? std::vector<bool>(cluster.nodes.size()) : probe_nodes(client, all_nodes(cluster));
