@@ -1,5 +1,6 @@
 #include "client/append.h"
 #include "base/size.h"
+#include "cli/arguments.h"
 #include "cli/client_files.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -35,10 +36,8 @@ void define_append(CLI::App& program) {
   add_file_operands(command, options->files, "The client's own files; standard input by default");
   command.add_option("--request-id", options->request.request_id, "A repeat within ten minutes adds nothing")
       ->type_name("ID");
-  command
-      .add_option("--patience", options->patience, "How long to wait for a leader, or a job on this table")
-      ->type_name("DURATION")
-      ->capture_default_str();
+  add_setting(command, "--patience", options->patience, "DURATION",
+              "How long to wait for a leader, or a job on this table");
   command.callback([options, load_cluster = add_cluster_option(command)] { append(load_cluster, *options); });
 }
 

@@ -15,4 +15,21 @@ std::vector<std::string> spell_out(const CLI::App& program, std::span<char*> wor
 // For `transform`. Every integer option needs it: CLI11 by itself reads 010 as 8, and wraps -1 around.
 CLI::Validator decimal(uint64_t least, uint64_t most = INT64_MAX);
 
+CLI::Option* add_number(CLI::App& command, const char* name, auto& value, const CLI::Validator& range,
+                        const char* description) {
+  return command.add_option(name, value, description)->transform(range)->type_name("N");
+}
+
+// Its help shows the value that it has now.
+inline CLI::Option* add_setting(CLI::App& command, const char* name, std::string& value, const char* type,
+                                const char* description) {
+  return command.add_option(name, value, description)->type_name(type)->capture_default_str();
+}
+
+// It takes one value each time, and so leaves the operands after it alone.
+void add_repeated(CLI::App& command, const char* name, auto& values, const char* type,
+                  const char* description) {
+  command.add_option(name, values, description)->allow_extra_args(false)->type_name(type);
+}
+
 }  // namespace prefixsort

@@ -51,10 +51,8 @@ void define_backup(CLI::App& program) {
         ->required(one == &list)
         ->type_name("DEST");
   }
-  command
-      .add_option("--keep", options->keep, "Then drop all but so many backups; by default none is dropped")
-      ->transform(decimal(1))
-      ->type_name("N");
+  add_number(command, "--keep", options->keep, decimal(1),
+             "Then drop all but so many backups; by default none is dropped");
   command.add_flag("--from-scratch", options->from_scratch, "Use no keys of earlier backups");
   command.add_flag("--verify", options->verify, "Read all that it uses of them, and replace what is damaged");
   CLI::Option* json = list.add_flag("--json")->description("Print JSON");

@@ -40,11 +40,8 @@ void add_settings(CLI::App& command, NodeSettings& settings) {
           "--memory", [&settings](const std::string& text) { settings.memory_bytes = parse_memory(text); },
           "Memory for each node (default 1G, at least 64M)")
       ->type_name("SIZE");
-  command
-      .add_option("--threads", settings.threads,
-                  "Threads for each node (default: its share of its machine's cores)")
-      ->transform(decimal(1, 1024))
-      ->type_name("N");
+  add_number(command, "--threads", settings.threads, decimal(1, 1024),
+             "Threads for each node (default: its share of its machine's cores)");
   command
       .add_option("--input-root", settings.input_roots,
                   "Nodes read only under these folders or s3:// prefixes (default: the current folder)")

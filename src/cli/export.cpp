@@ -62,10 +62,8 @@ void define_export(CLI::App& program) {
       ->check(CLI::IsMember(formats()).description(""))
       ->type_name("FORMAT")
       ->capture_default_str();
-  command
-      .add_option("--parts", arguments->parts, "Cut into this many files of even size, not the table's parts")
-      ->transform(decimal(1, kMaxParts))
-      ->type_name("N");
+  add_number(command, "--parts", arguments->parts, decimal(1, kMaxParts),
+             "Cut into this many files of even size, not the table's parts");
   run_with_client(command, [arguments](ClusterClient& client) { run_export(client, *arguments); });
 }
 

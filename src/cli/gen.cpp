@@ -95,17 +95,11 @@ void define_nights(CLI::App& gen, GenOptions& options) {
 void define_gen(CLI::App& program) {
   auto options = std::make_shared<GenOptions>();
   CLI::App& gen = *program.add_subcommand("gen", "Write synthetic keys, the same for the same options");
-  gen.add_option("kind", options->kind, "The kind of key")->type_name("KIND")->capture_default_str();
-  gen.add_option("--bytes,--size", options->bytes, "How much to write, in all shards together")
-      ->type_name("SIZE")
+  add_setting(gen, "kind", options->kind, "KIND", "The kind of key");
+  add_setting(gen, "--bytes,--size", options->bytes, "SIZE", "How much to write, in all shards together");
+  add_number(gen, "--seed", options->seed, decimal(0, UINT64_MAX), "Another seed gives other keys")
       ->capture_default_str();
-  gen.add_option("--seed", options->seed, "Another seed gives other keys")
-      ->transform(decimal(0, UINT64_MAX))
-      ->type_name("N")
-      ->capture_default_str();
-  gen.add_option("--shards", options->shards, "How many shards to deal the keys to")
-      ->transform(decimal(1, 100'000))
-      ->type_name("N")
+  add_number(gen, "--shards", options->shards, decimal(1, 100'000), "How many shards to deal the keys to")
       ->capture_default_str();
   gen.add_option("--shard", options->only_shard, "Write only this shard, counted from 0")
       ->transform(decimal(0))

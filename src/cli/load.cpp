@@ -1,6 +1,7 @@
 #include "base/clock.h"
 #include "base/duration.h"
 #include "base/size.h"
+#include "cli/arguments.h"
 #include "cli/client_files.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -61,9 +62,8 @@ void define_load(CLI::App& program) {
                   "The nodes that hold --local input, as n0,n3 or ^n2; default: all")
       ->type_name("LIST")
       ->needs(local);
-  command.add_option("--patience", options->patience, "How long to wait for a node that the load needs")
-      ->type_name("DURATION")
-      ->capture_default_str();
+  add_setting(command, "--patience", options->patience, "DURATION",
+              "How long to wait for a node that the load needs");
   command.callback([options, load_cluster = add_cluster_option(command)] { load(load_cluster, *options); });
 }
 

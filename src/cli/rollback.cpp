@@ -17,9 +17,8 @@ void define_rollback(CLI::App& program) {
   auto options = std::make_shared<RollbackOptions>();
   CLI::App& command = *program.add_subcommand("rollback", "Make a kept version of a table current again");
   command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
-  command.add_option("version", options->version, "The version; by default, the one before the current")
-      ->transform(decimal(1))
-      ->type_name("N");
+  add_number(command, "version", options->version, decimal(1),
+             "The version; by default, the one before the current");
   command.add_flag("--discard-appended", options->discard_appended,
                    "Even if that version lacks appended lines");
   run_with_client(command, [options](ClusterClient& client) {

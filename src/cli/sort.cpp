@@ -166,19 +166,14 @@ void define_sort(CLI::App& program) {
                    "Most memory to use (default: half of what is free)")
       ->type_name("SIZE")
       ->take_last();
-  command
-      ->add_option("-T,--temporary-directory", options.scratch_folders,
-                   "Scratch folder; may be repeated (default: $TMPDIR, or /tmp)")
-      ->type_name("DIR")
-      ->allow_extra_args(false);
-  command->add_option("--parallel", options.threads, "Most threads to use (default: one a core, up to 32)")
-      ->type_name("N")
-      ->take_last()
-      ->transform(decimal(1, 1'000'000));
-  command->add_option("--batch-size", options.batch_size, "With -m, the most files to read at once")
-      ->type_name("N")
-      ->take_last()
-      ->transform(decimal(2, INT_MAX));
+  add_repeated(*command, "-T,--temporary-directory", options.scratch_folders, "DIR",
+               "Scratch folder; may be repeated (default: $TMPDIR, or /tmp)");
+  add_number(*command, "--parallel", options.threads, decimal(1, 1'000'000),
+             "Most threads to use (default: one a core, up to 32)")
+      ->take_last();
+  add_number(*command, "--batch-size", options.batch_size, decimal(2, INT_MAX),
+             "With -m, the most files to read at once")
+      ->take_last();
   command
       ->add_option("--compress-program", arguments->compress_program,
                    "Compress scratch files; a built-in codec is used, and PROGRAM is not run")

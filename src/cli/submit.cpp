@@ -155,11 +155,6 @@ void add_input_options(CLI::App& command, SubmitOptions& options) {
   add("--shared", pb::INPUT_SHARED, "Files that every node can read, or s3://BUCKET/GLOB");
 }
 
-void add_setting(CLI::App& command, const char* name, std::string& value, const char* type,
-                 const char* description) {
-  command.add_option(name, value, description)->type_name(type)->capture_default_str();
-}
-
 // With what all jobs have. The options last as long as the command.
 SubmitOptions& define_job_command(CLI::App& command, bool merge) {
   auto options = std::make_shared<SubmitOptions>();
@@ -198,12 +193,10 @@ void define_sorting_command(CLI::App& command, bool merge) {
   add("--mirror", request.mirror, "WHEN", "Copy whole parts: after-commit, before-commit or never");
   add("--optimize", request.optimize, "GOAL", "bytes, or cpu to compress less on a fast network");
   add("--nodes", request.nodes, "LIST", "The nodes that hold --local input, as n0,n3 or ^n2; default: all");
-  command.add_option("--remove", options.removed_keys, "Leave out every copy of the keys in this file")
-      ->allow_extra_args(false)
-      ->type_name("FILE");
-  command.add_option("--remove-prefix", options.removed_prefixes, "Leave out the keys that start with this")
-      ->allow_extra_args(false)
-      ->type_name("P");
+  add_repeated(command, "--remove", options.removed_keys, "FILE",
+               "Leave out every copy of the keys in this file");
+  add_repeated(command, "--remove-prefix", options.removed_prefixes, "P",
+               "Leave out the keys that start with this");
   command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");
   command.add_flag("--skip-cdx-header", request.skip_cdx_header,
                    "Drop the header lines of CDX and CDXJ files");

@@ -77,16 +77,10 @@ void define_takedown(CLI::App& program) {
     return command;
   };
   CLI::App& adding = define("add", add, "Take keys down at once, and print the takedown's id");
-  adding.add_option("--prefix", options->prefixes, "The keys that start with this")
-      ->allow_extra_args(false)
-      ->type_name("P");
-  adding
-      .add_option("--url", options->urls, "The CDX lines of this URL, of example.org/a/* or of *.example.org")
-      ->allow_extra_args(false)
-      ->type_name("PATTERN");
-  adding.add_option("--keys", options->lists, "The keys in this file, one a line")
-      ->allow_extra_args(false)
-      ->type_name("FILE");
+  add_repeated(adding, "--prefix", options->prefixes, "P", "The keys that start with this");
+  add_repeated(adding, "--url", options->urls, "PATTERN",
+               "The CDX lines of this URL, of example.org/a/* or of *.example.org");
+  add_repeated(adding, "--keys", options->lists, "FILE", "The keys in this file, one a line");
   adding.add_option("--reason", options->reason, "Why, for `takedown list`")->type_name("TEXT");
   define("list", list, "List a table's takedowns, lifted ones too")
       .add_flag("--json", options->json, "Print JSON");

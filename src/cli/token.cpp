@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "cli/arguments.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -61,9 +62,7 @@ void define_token(CLI::App& program) {
   creating.add_option("--allow", options->right, "read, append, or write, which includes both")
       ->required()
       ->type_name("RIGHT");
-  creating.add_option("--table", options->grant.tables, "Only for this table (default: for all)")
-      ->allow_extra_args(false)
-      ->type_name("NAME");
+  add_repeated(creating, "--table", options->grant.tables, "NAME", "Only for this table (default: for all)");
   creating.add_option("--name", options->grant.name, "To revoke it by")->type_name("TEXT");
   define("list", list, "List the tokens' names and rights").add_flag("--json", options->json, "Print JSON");
   define("revoke", revoke, "End a token, and wait until every node refuses it")
