@@ -19,12 +19,6 @@ uint64_t OutgoingFile::window_bytes() const {
   return std::clamp(8 * delivered_bytes_ / elapsed_ms, 2 * page_bytes_, 8 * page_bytes_);
 }
 
-void OutgoingFile::append(std::string_view bytes) {
-  for (uint64_t at = 0; at < bytes.size(); at += page_bytes_)
-    send(size_ + at, std::string(bytes.substr(at, page_bytes_)));
-  size_ += bytes.size();
-}
-
 void OutgoingFile::send_between(const auto& file, uint64_t begin, uint64_t end) {
   // On a thin link, four small pages leave fewer gaps than two large ones: see journal/wide-links.md.
   constexpr uint64_t kSmallPageBytes = 56 << 10;

@@ -24,7 +24,6 @@ class OutgoingFile {
   uint64_t id() const { return id_; }
   void limit_pages(uint64_t bytes) { page_bytes_ = std::min(page_bytes_, bytes); }
 
-  void append(std::string_view bytes);
   void append_file(const File& file);
   // Its model is sent only if the target lacks it.
   void append_key_file(const Medium& stored);
