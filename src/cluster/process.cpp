@@ -16,6 +16,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "input/file_status.h"
 
 namespace prefixsort {
 namespace {
@@ -31,18 +32,13 @@ struct Vitals {
   bool gone = true;
 };
 
-std::string first_line(const std::string& path) {
-  std::string line;
-  std::getline(std::ifstream(path), line);
-  return line;
-}
-
 // The fields are those of proc(5), which counts from 1.
 Vitals read_vitals(pid_t pid) {
   constexpr size_t kState = 3, kFlags = 9, kThreads = 20, kStartTime = 22, kPendingSignals = 31;
   constexpr uint64_t kExitingFlag = 4;
-  static const std::string boot = first_line("/proc/sys/kernel/random/boot_id");
-  const std::string line = first_line(fmt::format("/proc/{}/stat", pid));
+  static const std::string boot = boot_id();
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
   std::istringstream after_name(line.substr(line.rfind(')') + 1));
   const std::vector<std::string> fields(std::istream_iterator<std::string>(after_name), {});
   if (fields.size() + kState <= kPendingSignals) return {};

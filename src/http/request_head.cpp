@@ -4,6 +4,7 @@
 
 #include "http/ascii.h"
 #include "http/http_error.h"
+#include "input/decoding/compression.h"
 
 namespace prefixsort {
 namespace {
@@ -98,9 +99,8 @@ void BodyCheck::add(std::string_view piece) { start_ += piece.substr(0, kMagicBy
 
 // The body is unpacked by its first bytes, as any input is.
 void BodyCheck::finish() const {
-  const bool is_skippable_frame = start_.ends_with("\x2a\x4d\x18") && (start_[0] & 0xf0) == 0x50;
   const bool fits = coding_ == "gzip" ? start_.starts_with("\x1f\x8b\x08")
-                                      : start_ == "\x28\xb5\x2f\xfd" || is_skippable_frame;
+                                      : detect_compression(start_) == Compression::kZstd;
   if (!coding_.empty() && !fits)
     throw HttpError(400, fmt::format("Content-Encoding says {}, but the body is not that", coding_));
 }

@@ -4,12 +4,11 @@
 // An empty file `kept-EPOCH.SEQUENCE` says that the disk's state at that write has been kept.
 #include "catalog/keepers/keeper.h"
 
-#include <random>
-
 #include "base/error.h"
 #include "base/log.h"
 #include "catalog/boot_clock.h"
 #include "catalog/number_file.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
@@ -20,18 +19,13 @@ constexpr const char* kLogName = "records";
 constexpr const char* kDraftName = "records.draft";
 constexpr const char* kPromiseName = "promise";
 
-uint64_t random_incarnation() {
-  std::random_device source;
-  return std::uniform_int_distribution<uint64_t>()(source);
-}
-
 }  // namespace
 
 Keeper::Keeper(Path folder, NodeId self, Path gap_file, Path sequence_file)
     : folder_(std::move(folder)),
       gap_file_(std::move(gap_file)),
       sequence_file_(std::move(sequence_file)),
-      first_incarnation_(random_incarnation()),
+      first_incarnation_(random_id()),
       watch_(self, boot_ms()),
       grants_(boot_ms()) {}
 

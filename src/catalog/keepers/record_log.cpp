@@ -13,6 +13,7 @@
 #include "base/checksum.h"
 #include "catalog/file_identity.h"
 #include "catalog/keepers/quorum.h"
+#include "format/fixed_record.h"
 
 namespace prefixsort {
 namespace {
@@ -25,11 +26,6 @@ struct FrameHead {
   uint32_t size_check = 0;
   uint64_t entry_check = 0;
 };
-
-template <typename Plain>
-std::string_view bytes_of(const Plain& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof value};
-}
 
 uint32_t check_of(uint32_t size) { return static_cast<uint32_t>(checksum(bytes_of(size))); }
 
