@@ -168,4 +168,37 @@ What was read is dense, and most of it answers some fault or promise. So 12,000 
 | Agreeing on the cluster file outside the catalogue | 1,520 |
 | The OutbackCDX routes | 570 |
 
-The count also has the 2,000 lines of `simulation`, which the program does not link. `catalog`, `http`, `leader`, `job` and `node` were searched by tools, but not read.
+## A third search, by reading
+
+At b99ac447 the source had 105,485 lines. The guess was that the folders which nobody had read for this would hold logic written twice, and mechanisms that the redesigns had replaced. **It was wrong.**
+This search alone leaves 103,415 lines, so the limit is missed by 11,415. Every file of `src/` but the `_test.cpp` ones, with the tests' helpers and the status page, makes 105,158, from 107,253.
+
+| Change | Lines |
+|---|---|
+| `simulation` moved to `tests/`. The program never linked it. **Nothing was deleted** | 1,992 |
+| One class streams gzip, for exports and for CDX answers | 32 |
+| Three functions define the commands' numbers, settings and repeated options | 17 |
+| Second versions of a random id, a record's bytes, the test for a zstd header and the boot's id | 14 |
+| One function asks whether a leader answers, in place of three | 9 |
+| `OutgoingFile::append`, which had no caller | 7 |
+
+So 79 lines really went. A longer path in a comment added one.
+
+| Looked for | How | Found |
+|---|---|---|
+| Logic written twice, and replaced mechanisms | Reading `http`, `cli`, `cluster`, `export`, `protocol`, the listing of input, about half of `node` and `catalog`, and a third of `job`. Of `leader`, only the surveys were read | The rows above |
+| Repeats that layout or names hide | Runs of 42 tokens, with local names and strings as wildcards | 26 pairs of four lines or more, and none over seven. Of the 100 pairs of six lines, none is the same to the letter |
+| Fields of messages that are only read or only written | The accessors among the symbols of a build with `-O0`, so by type. Setters of strings are always inlined, and were searched by name | `crashed_unnamed` again, and `BackupStep.list`, which only selects the step |
+| Code for old programs | Every comment that names a release | None, since releases refuse each other's connections. All of it opens what they stored: files, records, cluster files, resume keys and jobs that were left open |
+| One survey of input in place of three | Reading them | They take 711 lines, and answer different questions: whether machines agree on one list, whether nodes' own lists overlap, and which files the base has. The other 2,857 lines of listing serve all three |
+
+These could still go, each at a price. None was tried.
+
+| What | Lines, roughly | Price |
+|---|---|---|
+| Going on with jobs that 0.7.0 or earlier left open: `unproved_` and `may_lack_lifted_keys` in `input_survey`, and branches in `job_queue`, `running_job`, `matches` and `node/listing` | 60 | Such jobs would have to be submitted again, though a job is promised to outlive a restart |
+| Merged runs beside packed ones: `source_runs.h`, and parts of `sorting`, `origin_slice` and `signposts`. They are also why key files of version 1 are still written | Some hundreds | Small inputs, later nights and long keys use them, and stored runs need the reader |
+| Two clients of HTTP over TLS, in `s3/call.cpp` and `etcd_connection.cpp` | 30 | They differ in trust, time limits and the counting of bytes |
+| Eight strict parsers of a number | None | A shared one is as long as what it saves |
+
+All five mechanisms of the table before this section come to 9,570 lines. So the limit would be missed even without them all.
