@@ -5,8 +5,8 @@
 #include "base/clock.h"
 #include "catalog/etcd/etcd_client.h"
 #include "client/status.h"
-#include "cluster/etcd_program.h"
-#include "cluster/etcd_setup.h"
+#include "cluster/etcd/etcd_program.h"
+#include "cluster/etcd/etcd_setup.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/local_files.h"
 #include "cluster/process.h"
@@ -127,12 +127,7 @@ class Startup {
   }
 
   const Started* find_late_node(ClusterClient& client) const {
-    pb::StatusReply status;
-    try {
-      status = fetch_status(client, {.patience_ms = kProbeMs});
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kUnreachable) throw;
-    }
+    const pb::StatusReply status = try_status(client, kProbeMs).value_or(pb::StatusReply());
     // The pid tells a restarted node from its earlier life, which the leader may still take for up.
     for (int node = 0; node < static_cast<int>(nodes_.size()); ++node)
       if (!is_up(status, node) || static_cast<pid_t>(status.nodes(node).pid()) != nodes_[node].process.pid())
