@@ -130,3 +130,24 @@ def test_no_member_is_removed_for_one_that_is_too_old_to_join(hosts, joiner):
         wait_until(lambda: members() - before, "the new member")
         hosts.await_healthy()
         assert len(members()) == 3
+
+
+class OnlyNewerMembersLeft(Exception):
+    """They may then agree on their own version, which the one that is joining cannot run."""
+
+
+@pytest.mark.xfail(reason="see docs/known-issues.md", raises=OnlyNewerMembersLeft, strict=True)
+def test_the_last_old_member_stays_until_its_old_successor_is_listed(hosts):
+    changes = []
+
+    def answer(path, _):
+        if path.endswith(("member/add", "member/remove")):
+            changes.append(path)
+        return (200, {"etcdserver": "3.99.1", "etcdcluster": "3.4.0"}) if path == "/version" else None
+
+    hosts.answer = answer
+    with contextlib.ExitStack() as stack:
+        stack.callback(stack.enter_context(hosts.spawn("cluster", "replace", "n0", "n3")).kill)
+        wait_until(lambda: changes or "install etcd 3.99" in hosts.log(3), "its decision", timeout=90)
+    if changes and changes[0].endswith("remove"):
+        raise OnlyNewerMembersLeft

@@ -11,3 +11,4 @@
 Adding before removing would close the gap, but with the predecessor down it leaves two of four members, and no quorum.
 
 **Test.** `tests/test_etcd_answers.py`, for a lost disk and for `cluster replace`. A proxy gives the newer version: no real etcd of 3.5 was run.
+A test there that is expected to fail shows what is left: with newer peers, the old member is still removed first. It does not show etcd's move.
