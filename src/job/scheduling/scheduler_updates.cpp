@@ -3,6 +3,7 @@
 // New keys go whole, so the attempt is prepaid. Keys with short prefixes and long tails cannot pay for that.
 // The holder then sorts the range *by heads*, as on a first night, and stores the difference.
 #include <algorithm>
+#include <fstream>
 #include <span>
 
 #include "delta/base_matcher.h"
@@ -34,6 +35,15 @@ std::vector<double> slowness_of(const JobSetting& job) {
       slowness[node] = std::clamp(0.9 * pace / usual_pace, 1.0, 2.0);
   }
   return slowness;
+}
+
+// To time both exchanges in turns on one cluster, this variable names a file that holds 1 or 2. See
+// journal/two-hops.md.
+std::optional<bool> forced_two_hops() {
+  const char* const path = std::getenv("PREFIXSORT_HOPS_FILE");  // NOLINT(concurrency-mt-unsafe): never set
+  int hops = 0;
+  if (path != nullptr) std::ifstream(path) >> hops;
+  return hops == 0 ? std::nullopt : std::optional(hops == 2);
 }
 
 }  // namespace
@@ -300,7 +310,7 @@ bool Scheduler::prefers_two_hops(uint32_t number, const SourceSet& source_set) c
   return has_only_changes(job_, source_set) && !job_.disturbed && ranges_[number].work.empty() &&
          2 * job_.budget.slices(number) > load_.size() &&
          std::ranges::all_of(job_.world.nodes, &NodeView::up) &&
-         Groups(load_.size()).saves_time(plan_.changed_bytes());
+         forced_two_hops().value_or(Groups(load_.size()).saves_time(plan_.changed_bytes()));
 }
 
 // All slices are asked for at once, so each has an equal share of the allowance, for both of its hops.
