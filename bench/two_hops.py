@@ -57,7 +57,8 @@ class Nights:
         report = self.cluster.ask("job", "report", job)
         if report["bytes"]["sort"] > report["sort_bound"]:
             raise BenchError("the bound is broken")
-        found = check_parts([self.cluster.command("cat", TABLE)], add_up(self.given))
+        readers = [self.cluster.command("cat", TABLE, f"--part={part}") for part in range(report["parts"])]
+        found = check_parts(readers, add_up(self.given), 8)
         if found != report["distinguishing_prefix_sum"]:
             raise BenchError("wrong answer: the report has another D than the table")
         return {key: report[key] for key in ("seconds", "ranges", "races", "crashed", "repeated_bytes")} | {
@@ -85,8 +86,9 @@ def main() -> None:
         (work / "input").mkdir()
         cluster = LocalCluster(options.binary.resolve(), work / "cluster")
         shape = [f"--nodes={options.nodes}", f"--machines={options.nodes}", "--memory=512M", "--threads=1"]
+        shape += [f"--input-root={work}/input"]
         try:
-            run(cluster.command("cluster", "up", "--dir", cluster.folder, f"--input-root={work}/input", *shape))
+            run(cluster.command("cluster", "up", "--dir", cluster.folder, *shape))
             nights = Nights(cluster, work, options.nodes * options.node_mb * 10**6)
             print("first night", json.dumps(nights.run("submit")), flush=True)
             for size in options.merges:
