@@ -75,6 +75,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=64)
     parser.add_argument("--node-mb", type=int, default=10, help="of the table, for each node")
     parser.add_argument("--merges", type=float, nargs="+", default=[0.1, 2], metavar="PERCENT")
+    parser.add_argument("--memory", default="512M")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--kill", action="store_true", help="end with a night that loses a middle")
     parser.add_argument("--binary", type=Path, default=BUILD / "prefixsort")
@@ -85,8 +86,8 @@ def main() -> None:
         os.environ["PREFIXSORT_HOPS_FILE"] = str(work / "hops")
         (work / "input").mkdir()
         cluster = LocalCluster(options.binary.resolve(), work / "cluster")
-        shape = [f"--nodes={options.nodes}", f"--machines={options.nodes}", "--memory=512M", "--threads=1"]
-        shape += [f"--input-root={work}/input"]
+        shape = [f"--nodes={options.nodes}", f"--machines={options.nodes}", "--threads=1"]
+        shape += [f"--memory={options.memory}", f"--input-root={work}/input"]
         try:
             run(cluster.command("cluster", "up", "--dir", cluster.folder, *shape))
             nights = Nights(cluster, work, options.nodes * options.node_mb * 10**6)
