@@ -4,7 +4,6 @@
 #include "node/command_log.h"
 #include "node/config_sync.h"
 #include "node/membership.h"
-#include "node/origin/middle.h"
 #include "node/origin/slice_server.h"
 #include "node/serving/exporter.h"
 #include "node/serving/lookup_service.h"
@@ -43,7 +42,6 @@ class Node {
   void check_epoch(uint64_t epoch, NodeId sender);
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
   void serve_slices(const Call& call, const std::shared_ptr<const pb::Request>& request, int64_t arrived_ms);
-  void serve_parcels(const Call& call, const std::shared_ptr<const pb::Request>& request);
   void sort(const Call& call, const pb::SortSplits& command, const std::shared_ptr<Task>& task);
   // Each has a file in routes/, and returns false for a request of another kind.
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
@@ -73,7 +71,6 @@ class Node {
   TokenGate gate_;
   Membership membership_{context_, catalog_, config_sync_};
   SliceServer slices_{context_};
-  Middle middle_{context_};
   CommandLog orders_{context_.self};
   Bundles bundles_;
   UploadWatch uploads_{context_};

@@ -2,8 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/clock.h"
-#include "base/log.h"
-#include "base/varint.h"
 #include "exchange/packets.h"
 #include "protocol/rpc.h"
 
@@ -73,12 +71,6 @@ void Puller::ask(Pull& pull, size_t position, NodeId origin, int kind) {
   if (origin == self_ && origins_[origin].due_ms <= now_ms) start(pull, position, origin, now_ms);
 }
 
-void Puller::ask_middle(Pull& pull, size_t position, NodeId origin, Groups groups, size_t most_bytes) {
-  groups_ = groups;
-  pull.two_hops_bytes_ = most_bytes;
-  pull.for_middles_.emplace_back(position, origin);
-}
-
 void Puller::leave(Pull& pull) {
   for (Call& call : calls_) {
     for (Call::Part& part : call.parts) {
@@ -116,10 +108,6 @@ void Puller::mark_late(int64_t now_ms) {
 void Puller::pump() {
   const int64_t now_ms = steady_ms();
   if (now_ms - marked_ms_ > WindowSize::kLateMs / 16) mark_late(marked_ms_ = now_ms);
-  for (const Pull* pull : pulls_) {
-    if (!pull->for_middles_.empty() && !is_held(*pull, now_ms))
-      call_middles(pull->charge_of(pull->for_middles_.front().first));
-  }
   while (has_room() && start_next(now_ms)) {
   }
 }
@@ -206,20 +194,12 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
   free_room(*call);
   if (call->late) --origin.late_calls;
   if (call->late && call->is_opening()) --origin.late_openings;
-  origin.failures = settle(*call, reply, replies, error, timed) ? 0 : origin.failures + 1;
-  origin.due_ms = origin.failures > 1 ? now_ms + jittered(int64_t{25} << std::min(origin.failures, 6U)) : 0;
-  calls_.erase(call);
-  pump();
-}
-
-// Returns false if the call or any of its requests has failed.
-bool Puller::settle(const Call& call, const Reply& reply, pb::SliceReplies& replies,
-                    const std::optional<Error>& error, bool timed) {
   bool failed = error.has_value();
+
   // The first request bears the call's framing.
   uint64_t wire_bytes = reply.request_wire_bytes + reply.reply_wire_bytes;
-  for (int at = static_cast<int>(call.parts.size()) - 1; at >= 0; --at) {
-    const Call::Part& part = call.parts[at];
+  for (int at = static_cast<int>(call->parts.size()) - 1; at >= 0; --at) {
+    const Call::Part& part = call->parts[at];
     Result result{.reply = !error && at < replies.slices_size() ? replies.mutable_slices(at) : nullptr,
                   .error = error,
                   .outage = reply.outage,
@@ -237,76 +217,9 @@ bool Puller::settle(const Call& call, const Reply& reply, pb::SliceReplies& repl
     }
     if (part.pull != nullptr) part.pull->settle(part.position, result);
   }
-  return !failed;
-}
-
-void Puller::call_middles(Charge charge) {
-  constexpr int kKind = pb::SliceRequest::ALL_KEYS;
-  std::map<NodeId, std::pair<Call, pb::SliceCall>> origins;
-  for (Pull* pull : pulls_) {
-    if (pull->for_middles_.empty()) continue;
-    const Charge its = pull->charge_of(pull->for_middles_.front().first);
-    if (its.job != charge.job || its.tag() != charge.tag()) continue;
-    const Way way{.relayed = true,
-                  .rides = true,
-                  .expected_bytes = pull->two_hops_bytes_,
-                  .most_bytes = pull->two_hops_bytes_};
-    for (const auto& [position, origin] : std::exchange(pull->for_middles_, {})) {
-      auto& [call, slices] = origins[origin];
-      if (pull->pay(position, way, slices)) {
-        call.parts.push_back({pull, position, kKind, slices.slices().rbegin()->ByteSizeLong()});
-      } else {
-        ask(*pull, position, origin, kKind);
-      }
-    }
-  }
-  std::map<NodeId, std::pair<pb::Request, std::vector<Calls::iterator>>> middles;
-  for (auto& [origin, asked] : origins) {
-    auto& [call, slices] = asked;
-    if (call.parts.empty()) continue;
-    call.origin = origin;
-    call.relay = groups_.middle(self_, origin);
-    call.started_ms = steady_ms();
-    // So a holder, and a middle, has about a packet for each node in its memory at most.
-    slices.set_credit_bytes(static_cast<uint32_t>(credit_bytes_));
-    auto& [request, calls] = middles[call.relay];
-    pb::Parcel& parcel = *request.mutable_to_middle()->add_parcels();
-    parcel.set_node(origin);
-    parcel.set_body(slices.SerializeAsString());
-    calls.push_back(calls_.insert(calls_.end(), std::move(call)));
-  }
-  for (auto& [middle, asked] : middles) {
-    network_.call(
-        middle, asked.first.SerializeAsString(), {charge, groups_.middle_patience_ms(), Lane::kMain, kNoNode},
-        [this, calls = std::move(asked.second)](const Reply& reply) { finish_middle(calls, reply); });
-  }
-}
-
-// A missing reply is blamed on nobody, since the call to its origin will show who is at fault.
-void Puller::finish_middle(const std::vector<Calls::iterator>& calls, const Reply& reply) {
-  constexpr uint64_t kParcelBytes = 32;
-  constexpr uint64_t kPartBytes = 2 + kMaxVarintBytes;  // its framing, and a session that it closes
-  pb::Parcels parcels;
-  const bool answered =
-      !reply.error && parcels.ParseFromString(reply.body) && parcels.parcels_size() == std::ssize(calls);
-  if (!answered) log("middle_lost", "{} origins are called directly", calls.size());
-  const std::lock_guard lock(mutex_);
-  for (int at = 0; at < std::ssize(calls); ++at) {
-    const Call& call = *calls[at];
-    pb::SliceReplies replies;
-    if (answered && parcels.parcels(at).has_body() && replies.ParseFromString(parcels.parcels(at).body())) {
-      // Each hop is priced as if the parcel had travelled alone.
-      uint64_t bytes = kParcelBytes + parcels.parcels(at).body().size();
-      for (const Call::Part& part : call.parts) bytes += part.request_bytes + kPartBytes;
-      settle(call, {.from = {call.origin}, .reply_wire_bytes = call_cost_bytes(bytes)}, replies, std::nullopt,
-             false);
-    } else {
-      for (const Call::Part& part : call.parts) {
-        if (part.pull != nullptr) part.pull->settle(part.position, {.lost = true});
-      }
-    }
-    calls_.erase(calls[at]);
-  }
+  origin.failures = failed ? origin.failures + 1 : 0;
+  origin.due_ms = origin.failures > 1 ? now_ms + jittered(int64_t{25} << std::min(origin.failures, 6U)) : 0;
+  calls_.erase(call);
   pump();
 }
 

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "exchange/owner/attempt_budget.h"
-#include "exchange/owner/groups.h"
 #include "exchange/owner/window_size.h"
 #include "net/network.h"
 
@@ -22,8 +21,6 @@ namespace prefixsort {
 //   slice's first call may only be waiting for the sort, so it holds up no slice that has begun.
 // - Small requests to one origin share a call, whichever ranges they are for. An update's requests are all
 //   small, so they wait for those of the other updates while these keep the cores busy.
-// - Requests through middles go all at once, outside the window, since a middle waits for all of its holders.
-//   Each gets one try. What is lost or left over is asked of its origin.
 class Puller {
  public:
   // How a request is about to travel.
@@ -60,10 +57,8 @@ class Puller {
 
    private:
     friend class Puller;
-    std::map<std::pair<uint64_t, size_t>, int> queue_;    // the kinds, by the origin's place and the position
-    std::vector<std::pair<size_t, NodeId>> for_middles_;  // positions and origins
-    size_t two_hops_bytes_ = 0;
-    int64_t held_until_ms_ = 0;  // before that, its requests go only with others
+    std::map<std::pair<uint64_t, size_t>, int> queue_;  // the kinds, by the origin's place and the position
+    int64_t held_until_ms_ = 0;                         // before that, its requests go only with others
   };
 
   // An update of a range, which by turns computes and waits for replies. At first it computes.
@@ -100,7 +95,6 @@ class Puller {
   }
   void leave(Pull& pull);                                          // its open requests are settled as lost
   void ask(Pull& pull, size_t position, NodeId origin, int kind);  // the kind is as for WindowSize
-  void ask_middle(Pull& pull, size_t position, NodeId origin, Groups groups, size_t most_bytes);
   // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
   void pump();
   bool has_room() const;
@@ -148,10 +142,6 @@ class Puller {
   bool start_next(int64_t now_ms);
   bool start(Pull& first, size_t position, NodeId origin, int64_t now_ms);
   void finish(Calls::iterator call, const Reply& reply);
-  bool settle(const Call& call, const Reply& reply, pb::SliceReplies& replies,
-              const std::optional<Error>& error, bool timed);
-  void call_middles(Charge charge);
-  void finish_middle(const std::vector<Calls::iterator>& calls, const Reply& reply);
 
   Network& network_;
   const NodeId self_;
@@ -169,7 +159,6 @@ class Puller {
   int64_t marked_ms_ = 0;
   NodeId last_origin_ = kNoNode;  // to answer
   WindowSize window_;
-  Groups groups_{1};
 };
 
 }  // namespace prefixsort

@@ -337,8 +337,6 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     run.mutable_update()->set_extends_base(true);
     run.mutable_update()->set_sieve_secret(source_set.sieve_secret);
   }
-  if (whole_keys && prefers_two_hops(number, source_set))
-    run.mutable_update()->set_two_hops_bytes(two_hops_bytes(number, funds->allowance_bytes()));
   start(std::move(command), number, attempt).updates = whole_keys;
   return true;
 }

@@ -118,8 +118,6 @@ class Scheduler {
   void fail_if_base_has_no_room();
   bool may_spend_on_update(uint64_t bytes) const;
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
-  bool prefers_two_hops(uint32_t number, const SourceSet& source_set) const;
-  uint32_t two_hops_bytes(uint32_t number, uint64_t allowance_bytes) const;
   void add_base(uint32_t number, NodeId owner, pb::RunRange& run) const;
 
   JobSetting& job_;

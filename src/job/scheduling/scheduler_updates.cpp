@@ -3,12 +3,9 @@
 // New keys go whole, so the attempt is prepaid. Keys with short prefixes and long tails cannot pay for that.
 // The holder then sorts the range *by heads*, as on a first night, and stores the difference.
 #include <algorithm>
-#include <fstream>
 #include <span>
 
 #include "delta/base_matcher.h"
-#include "exchange/owner/groups.h"
-#include "exchange/slice_budget.h"
 #include "job/planning/sifting.h"
 #include "job/scheduling/scheduler.h"
 #include "protocol/disk_refusal.h"
@@ -35,15 +32,6 @@ std::vector<double> slowness_of(const JobSetting& job) {
       slowness[node] = std::clamp(0.9 * pace / usual_pace, 1.0, 2.0);
   }
   return slowness;
-}
-
-// To time both exchanges in turns on one cluster, this variable names a file that holds 1 or 2. See
-// journal/two-hops.md.
-std::optional<bool> forced_two_hops() {
-  const char* const path = std::getenv("PREFIXSORT_HOPS_FILE");  // NOLINT(concurrency-mt-unsafe): never set
-  int hops = 0;
-  if (path != nullptr) std::ifstream(path) >> hops;
-  return hops == 0 ? std::nullopt : std::optional(hops == 2);
 }
 
 }  // namespace
@@ -303,22 +291,6 @@ std::optional<pb::Funds> Scheduler::reserve_update(uint64_t attempt, uint32_t nu
                              (load_.size() * update_slots(source_set));
   if (!plan_.changes_fit()) bytes = std::max(likely_bytes, std::min(bytes, surplus_share));
   return may_spend_on_update(bytes) ? job_.budget.reserve_prepaid(attempt, number, bytes) : std::nullopt;
-}
-
-// Only for a range's first attempt, and while every middle is up and most nodes have keys for it.
-bool Scheduler::prefers_two_hops(uint32_t number, const SourceSet& source_set) const {
-  return has_only_changes(job_, source_set) && !job_.disturbed && ranges_[number].work.empty() &&
-         2 * job_.budget.slices(number) > load_.size() &&
-         std::ranges::all_of(job_.world.nodes, &NodeView::up) &&
-         forced_two_hops().value_or(Groups(load_.size()).saves_time(plan_.changed_bytes()));
-}
-
-// All slices are asked for at once, so each has an equal share of the allowance, for both of its hops.
-uint32_t Scheduler::two_hops_bytes(uint32_t number, uint64_t allowance_bytes) const {
-  const uint64_t hop_bytes =
-      std::min<uint64_t>(allowance_bytes / job_.budget.slices(number) / 2, kMaxPacketBytes);
-  const uint64_t framing_bytes = call_cost_bytes(hop_bytes) - hop_bytes + kHandshakeBytes;
-  return static_cast<uint32_t>(hop_bytes - std::min(hop_bytes, framing_bytes));
 }
 
 void Scheduler::add_base(uint32_t number, NodeId owner, pb::RunRange& run) const {

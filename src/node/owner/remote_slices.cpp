@@ -26,7 +26,6 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
       copy_counter_(copy_counter),
       patient_(books.patient),
       update_(books.update),
-      two_hops_bytes_(books.two_hops_bytes),
       unclosed_(opening_.plan_epoch() != 0 ? node.unclosed_sessions.of(job) : nullptr),
       budget_(books.budget),
       outcome_(books.outcome),
@@ -71,9 +70,7 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
                                .repeat = slice.reopened && !copies,
                                .fee_bytes = round ? round_cost_bytes(slice.rounds++) : 0}};
   if (update_ != nullptr) update_->hold_back(*this);
-  if (two_hops_bytes_ == 0 || slice.turns > 1 || local(position)) return ask(position);
-  node_.puller.ask_middle(*this, position, peer(position), Groups(node_.cluster.get()->nodes.size()),
-                          two_hops_bytes_);
+  ask(position);
 }
 
 // Nothing once the request is for a later turn, or for the rest of a packet.

@@ -24,7 +24,6 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
     size_t packet_bytes = 0;    // of the job, to price a reply that was lost
     bool patient = false;       // it waits for an origin until the leader says otherwise
     Puller::Update* update = nullptr;  // if the attempt is one
-    size_t two_hops_bytes = 0;         // see pb::Update
   };
 
   // `opening` has the fields of the first request that are the same for all origins.
@@ -98,7 +97,6 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   const Counter copy_counter_;
   const bool patient_;
   Puller::Update* const update_;
-  const size_t two_hops_bytes_;
   const uint64_t first_session_ = node_.sessions.fetch_add(source_set_.size());
   // Sessions of this job that the next call to their origin will close.
   const std::shared_ptr<PerJob<std::multimap<NodeId, uint64_t>>::Locked> unclosed_;

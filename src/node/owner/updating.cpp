@@ -60,7 +60,7 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
     return std::make_unique<RemoteSlices>(
         node, task, job, sources, std::move(opening),
         RemoteSlices::Accounting{budget, outcome, node.limits.packet_bytes_for(plan.packing), !command.race(),
-                                 &turns, command.update().two_hops_bytes()});
+                                 &turns});
   };
   RangeUpdate update(base, node.buffers,
                      {Bounds::of_range(plan.splitters, command.range()), command.layout(), plan.packing,

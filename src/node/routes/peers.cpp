@@ -31,36 +31,11 @@ void Node::serve_slices(const Call& call, const std::shared_ptr<const pb::Reques
   });
 }
 
-// Each is answered as if its holder had called, so sessions and fences are the holder's.
-void Node::serve_parcels(const Call& call, const std::shared_ptr<const pb::Request>& request) {
-  serving_.post([=, this] {
-    std::vector<std::pair<Peer, pb::SliceCall>> calls;
-    for (const pb::Parcel& parcel : request->from_middle().parcels()) {
-      auto& [holder, slices] = calls.emplace_back(Peer{parcel.node(), parcel.incarnation()}, pb::SliceCall());
-      if (!slices.ParseFromString(parcel.body()))
-        return call->refuse({Fault::kCorrupt, "cannot parse a parcel"});
-      if (slices_.defer(slices, call->charge.job, [=, this] { serve_parcels(call, request); })) return;
-    }
-    answer(call, [&] {
-      pb::Parcels replies;
-      for (const auto& [holder, slices] : calls)
-        replies.add_parcels()->set_body(slices_.answer(slices, call->charge, holder).SerializeAsString());
-      return replies;
-    });
-  });
-}
-
 bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request) {
   const uint64_t job = call->charge.job;
   switch (request->body_case()) {
     case pb::Request::kSlices:
       serve_slices(call, request, steady_ms());
-      return true;
-    case pb::Request::kToMiddle:
-      middle_.take(call, request->to_middle());
-      return true;
-    case pb::Request::kFromMiddle:
-      serve_parcels(call, request);
       return true;
     case pb::Request::kWriteFile:
       note_backlog(call, *request, !gives_up(request->write_file()));
