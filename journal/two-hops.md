@@ -1,4 +1,4 @@
-# Two hops through groups: modelled, and not built
+# Two hops through groups: built, timed and taken out
 
 ## The problem
 
@@ -22,16 +22,48 @@ count all of that CPU as waiting time, and leave out the wait for a group's slow
 
 Among 400 processes on one machine, the network's threads have 23% of a first night's CPU, connections included ([starved-nodes.md](starved-nodes.md)). Groups could save perhaps half of that.
 
+## What was built
+
+Commit 3877a219, "Fetch small slices in two hops, through one node of each group", has 330 lines. Commit 83b90d56 has that and `bench/two_hops.py`, which runs both exchanges in turns on one cluster.
+
+A holder sends its requests for a group's origins to one node of that group, its *middle*. The middle waits for its √n holders, calls each origin once, and sorts the replies back by holder without opening them.
+
+- **The bound.** A middle fetches only what a holder has asked for, and the holder first pays for both hops from its allowance, as for a [relayed call](dead-links.md).
+- **Memory.** An origin gives each holder about one packet this way. The holder fetches any rest directly.
+- **Faults.** Each request gets one try through the middle, and then goes to its origin. A middle keeps nothing, and sessions belong to the holder.
+- **The choice.** The leader takes two hops if the calls saved would take longer than the second trip, by the model above.
+
+## On one machine
+
+Merges of generated URLs over loopback, on a machine with three times as much other work as it had cores. So the counts are sound, the CPU is rough, and the seconds are rougher.
+Pairs are direct / two hops: medians of three runs, or means of two (marked *). Every table was read back, and its count, digest, order and D were right. Every job kept the bound.
+
+| Nodes, MB of table each | Night | Messages of a median node | Sorting MB | CPU seconds | Seconds |
+|---|---|---|---|---|---|
+| 64, 10* | 0.1% | 141 / 40 | 1.4 / 1.9 | 2.2 / 1.8 | 0.34 / 0.33 |
+| 64, 10* | 2% | 138 / 41 | 4.6 / 7.5 | 3.8 / 3.9 | 0.55 / 0.54 |
+| 64, 10* | 3 MB a node | 186 / 88 | 41 / 71 | 11.7 / 14.1 | 1.03 / 1.06 |
+| 256, 20 | 0.1% | 519 / 69 | 11 / 15 | 18.5 / 12.2 | 1.42 / 1.03 |
+| 256, 20 | 2% | 527 / 78 | 36 / 59 | 31.6 / 21.6 | 1.96 / 1.44 |
+| 256, 20* | 3 MB a node | 539 / 98 | 165 / 300 | 50.6 / 47.7 | 2.97 / 2.92 |
+| 128, 4, so only 69 ranges | 0.1% | 202 / 46 | 1.7 / 2.1 | 3.5 / 3.1 | 0.30 / 0.65 |
+| 128, 30, with 64M of memory for 512M* | 0.1% | 354 / 90 | 6.0 / 9.0 | 7.4 / 7.1 | 0.59 / 1.25 |
+| The same* | 2% | 504 / 142 | 24 / 41 | 16.3 / 15.2 | 1.10 / 1.66 |
+
+Among 256 nodes, tiny nights save a third of their CPU. But 0.1% of a real machine's table is 3 MB, and there the two are level even on free links.
+
+The model missed the last three rows. A middle cannot know that a holder has no range, or gets its ranges in several turns, so it waits 0.4 s for that holder each time.
+
+**Faults.** A middle was killed in the exchange, once among 64 nodes and once among 256. Its 7 and 15 other holders called the origins themselves, and both tables were exact and within the bound.
+Those nights took 2.2 s for 1.1, and 2.7 s for 1.4. With two hops forced, 18 existing scenarios of later nights passed, with kills, pauses, cuts and resets.
+Seventeen of them used a middle, and seven lost one. No scenario was written for it.
+
 ## The choice
 
-So it can win on small nights: a tenth of the time among 256 machines, and more among 1,000. It was not built, and no two-hop exchange has been timed.
+It was taken out. It had no clear win at a real night's size, and its prediction would have chosen it in the rows where it takes twice as long.
 
-In the merge of 0.1%, a median machine was busy for only 1.7 s of the 4.4, so saving its CPU may save no time. Listing the input took 1 s, which is twice the most that two hops could gain. A node in the
-middle also needs what no other part has: memory for slices that it does not own, a share of the byte bound for their second trip, and a way to tell its own slowness from its origins'.
+## The question for real machines
 
-## What to try next
-
-Time a merge on 1,000 machines first. If its cores are full of calls, let a holder ask one node of each group for the slices of all of that group's origins, and let that node fetch from each origin once for
-all the holders that it serves. Pulling keeps the rules for slow nodes, and a holder that loses the middle node can call the origins itself.
-
-On [500 machines](wide-links.md) a merge of 0.1% took 6.2 s, in which cores were 62% idle and a median process used 1.0 s. So calls do not fill the cores there either, and it is still not built.
+Loopback shows neither the price of a call on a virtual machine nor that of a second trip at 100 Mbit/s. With 3 GB a machine, does it shorten a merge of 0.1% or 2%?
+The gain grows with the machines, so this needs the 1,000 that the targets name, or else 256. The same machines must say what the release's last build takes for a first night and those merges,
+and whether its table is exact, also after a machine is destroyed in a night.
