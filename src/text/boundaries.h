@@ -12,6 +12,8 @@ namespace prefixsort::text {
 constexpr size_t kMostSegmentBytes = 40 << 10;
 // Vectors read and write so many elements past the end of each list of a segment.
 constexpr size_t kSpareElements = 80;
+// With those, and in whole vectors, so that the next list is aligned too.
+constexpr size_t list_size(size_t count) { return ((count + 15) / 16 * 16) + kSpareElements; }
 
 // Where the fields of one segment lie. A body is an identifier, or all digits, or all letters, or empty, and
 // has kMostRunBytes at most.

@@ -48,8 +48,7 @@ inline Quarters words_at(const char* text, const uint32_t* starts, Vector sizes)
 }
 
 // Finding a word takes three loads in a row. Short loops, each a step further, let many overlap.
-inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
-  constexpr size_t kBatch = 8 * kWidth;
+inline void look_up(const Fields fields, const Lexicon& lexicon) {
   const Word* const words = lexicon.words.data();
   const uint32_t* const bodies = lexicon.bodies.data();
   std::array<Quarters, kBatch / kWidth> seen;
@@ -60,8 +59,7 @@ inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
       some = words_at(fields.text, fields.starts + at, load(fields.ends + at) - load(fields.starts + at));
       store(hash_of_word(some), fields.hashes + at);
     }
-    for (size_t at = first; at < end; at += kWidth)
-      store(cpu.gather(bodies, lexicon.word_index.slot(cpu, load(fields.hashes + at))), fields.bodies + at);
+    lexicon.word_index.look_up(fields.hashes + first, end - first, bodies, fields.bodies + first);
     for (size_t at = first; at < end; at += kWidth) {
       const Quarters& some = seen[at % kBatch / kWidth];
       const Quarters found = quarters_at(words, fields.bodies + at);
@@ -78,7 +76,7 @@ inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
 
 }  // namespace
 
-void find_words(const Fields& fields, const Lexicon& lexicon) { run_on_vectors<look_up>(fields, lexicon); }
+void find_words(const Fields& fields, const Lexicon& lexicon) { run_fastest<look_up>(fields, lexicon); }
 
 Fields FieldFinder::find(std::string_view text, const Lexicon& lexicon) {
   const Cut cut = boundaries_.find(text);

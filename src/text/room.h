@@ -12,13 +12,15 @@ class Room {
   Element* make(size_t count) {
     if (count > count_) {
       count_ = count + count / 4;
-      elements_ = std::make_unique_for_overwrite<Element[]>(count_);
+      elements_ = std::make_unique_for_overwrite<Element[]>(count_ + (kLineBytes / sizeof(Element)));
     }
     return get();
   }
-  Element* get() const { return elements_.get(); }
+  Element* get() const { return __builtin_align_up(elements_.get(), kLineBytes); }
 
  private:
+  static constexpr size_t kLineBytes = 64;  // a vector that crosses a cache line takes two accesses
+
   std::unique_ptr<Element[]> elements_;
   size_t count_ = 0;
 };

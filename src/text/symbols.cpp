@@ -13,38 +13,43 @@ namespace prefixsort::text {
   const Symbol* const lettered = lexicon.lettered.data();
   uint8_t* const index_bits = self.index_bits_.make(fields.count + kSpareElements);
   uint32_t* wordless = self.wordless_.make(fields.count + kSpareElements);
-  uint32_t* const separators = self.rare_fields_.make(fields.count + kSpareElements);
-  const auto kinds_at = [&](size_t at) __attribute__((always_inline)) {
-    return (load(nexts + at) - load(fields.ends + at)) << kClassBits |
-           (load(fields.bodies + at) >> kClassShift) % kMostClasses;
-  };
+  uint32_t* const rare_fields = self.rare_fields_.make(fields.count + kSpareElements);
+  uint32_t* rare_end = rare_fields;
   store(kCopyClass << kClassShift, fields.bodies + fields.count);
-  for (size_t at = 0; at < fields.count; at += kWidth) {
-    const Vector start = load(fields.starts + at);
-    const Vector end = load(fields.ends + at);
-    const Vector kind = kinds_at(at);
-    const Vector half_bits = 4 * (kind >> kClassBits);
-    const Vector separator = cpu.gather(fields.text, end) & ~(Vector(UINT32_MAX) << half_bits << half_bits);
-    store(separator, separators + at);
-    store(lexicon.symbol_index.slot(cpu, Symbol::hash_of(kind, separator)), fields.hashes + at);
-    const Vector body_class = kind % kMostClasses;
-    const Vector supply =
-        __builtin_elementwise_min((body_class - kFirstRunClass) / kMostRunBytes, Vector(Meaning::kSpelled));
-    wordless = cpu.compress(mask_of((body_class < kFirstWordClass) & (body_class != kCopyClass)),
-                            supply << 24 | (end - start) << 16 | start, wordless);
+  Batch<uint32_t> kinds;
+  Batch<uint32_t> separators;
+  Batch<Symbol> found;
+  for (uint32_t first = 0; first < fields.count; first += kBatch) {
+    const uint32_t count = std::min(fields.count - first, kBatch);
+    fetch_each(fields.text, fields.ends + first, count, separators.data());
+    for (size_t i = 0, at = first; i < count; i += kWidth, at += kWidth) {
+      const Vector start = load(fields.starts + at);
+      const Vector end = load(fields.ends + at);
+      const Vector bytes = load(nexts + at) - end;
+      const Vector body_class = (load(fields.bodies + at) >> kClassShift) % kMostClasses;
+      const Vector kind = bytes << kClassBits | body_class;
+      const Vector separator = load(&separators[i]) & ~(Vector(UINT32_MAX) << (4 * bytes) << (4 * bytes));
+      store(kind, &kinds[i]);
+      store(separator, &separators[i]);
+      store(Symbol::hash_of(kind, separator), fields.hashes + at);
+      const Vector supply =
+          __builtin_elementwise_min((body_class - kFirstRunClass) / kMostRunBytes, Vector(Meaning::kSpelled));
+      wordless = cpu.compress(mask_of((body_class < kFirstWordClass) & (body_class != kCopyClass)),
+                              supply << 24 | (end - start) << 16 | start, wordless);
+    }
+    lexicon.symbol_index.look_up(fields.hashes + first, count, lettered, found.data());
+    for (uint32_t i = 0, at = first; i < count; i += kWidth, at += kWidth) {
+      const auto halves = load_as<VectorOf<uint32_t, 2 * kWidth>>(&found[i]);
+      const Vector entry = halves.even;
+      const auto is_rare =
+          (entry % (1U << Symbol::kKindBits) != load(&kinds[i])) | (halves.odd != load(&separators[i]));
+      store(is_rare ? Vector(kRareLetter) : entry >> (Symbol::kKindBits + 4), fields.hashes + at);
+      store(is_rare ? Vector(0) : entry >> Symbol::kKindBits & 15, index_bits + at);
+      rare_end = cpu.compress(mask_of(is_rare & (kCounting + at < fields.count)), kCounting + at, rare_end);
+    }
   }
-  uint32_t* rare_end = separators;
-  for (uint32_t at = 0; at < fields.count; at += kWidth) {
-    const Vector slot = load(fields.hashes + at);
-    const Vector found = cpu.gather(lettered, slot);
-    const auto is_rare = ((found % (1U << Symbol::kKindBits) != kinds_at(at)) |
-                          (cpu.gather(&lettered->separator, 2 * slot) != load(separators + at)));
-    store(is_rare ? Vector(kRareLetter) : found >> (Symbol::kKindBits + 4), fields.hashes + at);
-    store(is_rare ? Vector(0) : found >> Symbol::kKindBits & 15, index_bits + at);
-    rare_end = cpu.compress(mask_of(is_rare & (kCounting + at < fields.count)), kCounting + at, rare_end);
-  }
-  self.rare = {self.rare_room_.make(rare_end - separators), static_cast<size_t>(rare_end - separators)};
-  for (const uint32_t* field = separators; Symbol & symbol : self.rare) {
+  self.rare = {self.rare_room_.make(rare_end - rare_fields), static_cast<size_t>(rare_end - rare_fields)};
+  for (const uint32_t* field = rare_fields; Symbol & symbol : self.rare) {
     const uint32_t bytes = nexts[*field] - fields.ends[*field];
     symbol = Symbol(bytes << kClassBits | (fields.bodies[*field] >> kClassShift) % kMostClasses,
                     low_bits(bits_at(fields.text + fields.ends[*field], 0), 8 * bytes));

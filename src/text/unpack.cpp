@@ -73,18 +73,21 @@ class TextBuilder {
   }
 
  private:
-  uint32_t* list(size_t number) const { return letters_.fields + (number * (count_ + kSpareElements)); }
+  uint32_t* list(size_t number) const { return letters_.fields + (number * list_size(count_)); }
   void check_plain() const { require(plain_.next_byte() <= plain_end_); }
 
   void find_meanings() {
     const Meaning* const meanings = lexicon_.meanings.data();
     uint32_t* rare_end = wordless_;
     store(kRareLetter, bodies_ + count_);
+    Batch<Meaning> found;
     for (uint32_t at = 0; at < count_; at += kWidth) {
+      if (at % kBatch == 0) fetch_each(meanings, bodies_ + at, std::min(count_ - at, kBatch), found.data());
       const Vector letter = load(bodies_ + at);
       if (tokens_ != nullptr) store(letter << FieldList::kLetterShift, tokens_ + at);
-      store(cpu_.gather(meanings, letter), bodies_ + at);
-      store(cpu_.gather(&meanings->separator, 2 * letter), separators_ + at);
+      const auto halves = load_as<VectorOf<uint32_t, 2 * kWidth>>(&found[at % kBatch]);
+      store(halves.even, bodies_ + at);
+      store(halves.odd, separators_ + at);
       rare_end = cpu_.compress(mask_of((letter == kRareLetter) & (kCounting + at < count_)), kCounting + at,
                                rare_end);
     }
@@ -144,12 +147,14 @@ class TextBuilder {
     }
     require(spelled == spelled_ + spelled_count_ && mask_of(all_sizes > kMostRunBytes) == 0);
     const char* const last_quarters = reinterpret_cast<const char*>(lexicon_.words.data() + 1) - 4;
+    Batch<uint32_t> found;
     starts_[0] = 0;
     Vector next = 0;
     for (uint32_t at = 0; at < count_; at += kWidth) {
       require(static_cast<uint16_t>(next[kWidth - 1]) <= most_bytes_);
+      if (at % kBatch == 0) fetch_each(last_quarters, bodies_ + at, std::min(count_ - at, kBatch), found.data());
       const Vector given = load(ends_ + at);
-      const Vector size = given == UINT32_MAX ? cpu_.gather(last_quarters, load(bodies_ + at)) >> 24 : given;
+      const Vector size = given == UINT32_MAX ? load(&found[at % kBatch]) >> 24 : given;
       const Vector separator_bytes = load(starts_ + at + 1);
       next = running_sums(size + separator_bytes) + next[kWidth - 1];
       store(next, starts_ + at + 1);
@@ -261,7 +266,7 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> room
     letters.bytes[kNumberStream] = reinterpret_cast<uint8_t*>(numbers->data());
   }
   char* const supplies = space.supplies.make(spelling + most_bytes + (2 * kSpareElements));
-  letters.fields = space.lists.make(TextBuilder::kLists * (fields + kSpareElements));
+  letters.fields = space.lists.make(TextBuilder::kLists * list_size(fields));
   letters.bytes[kSpellingStream] = reinterpret_cast<uint8_t*>(supplies);
   letters.bytes[kCopyStream] = space.copy_letters.make(copies + kSpareElements);
   std::array<char, kMostSeedBytes + 8> all_seeds;

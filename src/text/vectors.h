@@ -19,6 +19,10 @@
 namespace prefixsort::text {
 
 constexpr uint32_t kWidth = 16;
+// So many numbers go through several short loops in turn, and stay in the first cache.
+constexpr uint32_t kBatch = 8 * kWidth;
+template <typename Element>
+struct alignas(64) Batch : std::array<Element, kBatch> {};
 template <typename Element, size_t kCount = kWidth>
 using VectorOf __attribute__((ext_vector_type(kCount))) = Element;
 using Vector = VectorOf<uint32_t>;
@@ -117,6 +121,21 @@ inline Vector load_quarters(auto place_of) {
   return __builtin_shufflevector(__builtin_shufflevector(at(0), at(1), 0, 1, 2, 3, 4, 5, 6, 7),
                                  __builtin_shufflevector(at(2), at(3), 0, 1, 2, 3, 4, 5, 6, 7), 0, 1, 2, 3, 4,
                                  5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+}
+
+// Visits each place of the vectors that hold `count` numbers. From one list in memory to another, plain loads
+// are quicker than gathers.
+inline void one_by_one(size_t count, auto visit) {
+  for (size_t first = 0; first < count; first += kWidth) {
+#pragma unroll
+    for (size_t i = 0; i < kWidth; ++i) visit(first + i);
+  }
+}
+
+// Copies what starts at each of those elements.
+template <typename Found>
+inline void fetch_each(const auto* base, const uint32_t* places, size_t count, Found* found) {
+  one_by_one(count, [&](size_t at) { found[at] = load_as<Found>(base + computed<size_t>(places[at])); });
 }
 
 // A bit for each answer of a comparison.
