@@ -31,9 +31,24 @@ constexpr Vector kCounting = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 
 #ifdef __x86_64__
 #pragma clang attribute push(__attribute__((target("arch=x86-64-v4"))), apply_to = function)
 namespace avx512 {
-template <int kScale>
-void gather(const void* base, Vector& at) {
-  at = _mm512_i32gather_epi32(at, base, kScale);
+// Each load is broadcast under a mask. The compiler would turn intrinsics for that into slower inserts.
+template <typename Element>
+void gather(const Element* base, Vector& at) {
+  asm("" : "+m"(at));
+  const auto place = [&](size_t i) {
+    return reinterpret_cast<const std::array<char, 4>*>(base + reinterpret_cast<const uint32_t*>(&at)[i]);
+  };
+  std::array<Vector, 4> quarters;
+#pragma unroll
+  for (size_t i = 0; i < kWidth; ++i) {
+    if (i % 4 == 0) {
+      asm("vpbroadcastd %1, %0" : "=v"(quarters[i / 4]) : "m"(*place(i)));
+    } else {
+      asm("vpbroadcastd %1, %0 %{%2%}" : "+v"(quarters[i / 4]) : "m"(*place(i)), "Yk"(static_cast<uint16_t>(0x1111 << i % 4)));
+    }
+  }
+  at = _mm512_mask_blend_epi32(0xff00, _mm512_mask_blend_epi32(0xf0f0, quarters[0], quarters[1]),
+                               _mm512_mask_blend_epi32(0xf0f0, quarters[2], quarters[3]));
 }
 inline void compress(uint16_t mask, Vector& all) { all = _mm512_mask_compress_epi32(all, mask, all); }
 inline void expand(uint16_t mask, Vector& all) { all = _mm512_mask_expand_epi32(all, mask, all); }
@@ -176,7 +191,7 @@ struct Vectors {
   template <typename Element>
   Vector gather(const Element* base, Vector at) const {
 #ifdef __x86_64__
-    if (level == CpuLevel::kAvx512) return avx512::gather<sizeof(Element)>(base, at), at;
+    if (level == CpuLevel::kAvx512) return avx512::gather(base, at), at;
 #endif
     Vector found;
     asm("" : "+m"(at));  // loads are cheaper than taking the vector apart
