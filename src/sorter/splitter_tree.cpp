@@ -41,15 +41,23 @@ SplitterTree::SplitterTree(std::vector<std::string> splitters)
     std::memcpy(&kept, &kOnesThenZeros[sizeof kept - std::min<size_t>(key.length, sizeof kept)], sizeof kept);
     bytes &= kept;
     std::memcpy(&starts[i], &bytes, sizeof bytes);
-    nodes[i] = 1;
   }
-  for (size_t level = 1; level < leaves; level *= 2) {
+  constexpr size_t kGroupKeys = 8;  // whose nodes stay in registers
+#pragma nounroll
+  for (size_t first = 0; first < kBatchKeys; first += kGroupKeys) {
+    std::array<size_t, kGroupKeys> group;
+    group.fill(1);
+    for (size_t level = leaves; level > 1; level /= 2) {
 #pragma unroll
-    for (size_t i = 0; i < kBatchKeys; ++i) {
-      const Start& splitter = tree[nodes[i]];
-      const size_t at = std::countr_one(Window(&starts[i]).equal(Window(&splitter))) % sizeof(Start);
-      nodes[i] = computed((2 * nodes[i]) + (starts[i][at] >= splitter[at] ? 1 : 0));
+      for (size_t i = 0; i < kGroupKeys; ++i) {
+        const Start& start = starts[first + i];
+        const Start& splitter = *computed(&tree[group[i]]);
+        const size_t at = std::countr_one(Window(&start).equal(Window(&splitter))) % sizeof(Start);
+        group[i] = computed(2 * group[i]) + (start[at] >= splitter[at] ? 1 : 0);
+      }
     }
+#pragma unroll
+    for (size_t i = 0; i < kGroupKeys; ++i) nodes[first + i] = computed(group[i]);
   }
   for (size_t i = 0; i < keys.size(); ++i) {
     buckets[i] = std::min(nodes[i] - leaves, self.splitters_.size());
