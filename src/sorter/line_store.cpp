@@ -104,6 +104,9 @@ bool StoredLineReader::advance() {
     if (pool_ != nullptr && next_page_ > 0) pool_->give_back(held.pages[next_page_ - 1]);
     if (next_page_ == held.pages.size()) continue;
     text_ = page_of(held, next_page_++);
+    // The processor's own fetching stops at the end of each 4 KB, and a miss in the TLB is slow.
+    const char* const later = held.pages[std::min(next_page_ + 1, held.pages.size() - 1)];
+    for (size_t at = 0; at < PagePool::kPageBytes; at += 4096) __builtin_prefetch(later + at);
     return true;
   }
   while (packed_.empty()) {
