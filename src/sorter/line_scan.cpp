@@ -15,6 +15,7 @@ using Bytes __attribute__((ext_vector_type(kScanStepBytes))) = char;
 using Bits __attribute__((ext_vector_type(kScanStepBytes))) = bool;
 
 [[gnu::always_inline]] inline size_t scan(const char* text, size_t size, uint16_t* ends) {
+  constexpr size_t kShortLineBytes = 48;
   size_t count = 0;
   for (size_t at = 0; at < size; at += kScanStepBytes) {
     Bytes bytes;
@@ -22,11 +23,14 @@ using Bits __attribute__((ext_vector_type(kScanStepBytes))) = bool;
     auto found = __builtin_bit_cast(uint64_t, __builtin_convertvector(bytes == '\n', Bits));
     uint16_t* out = ends + count;
     count += static_cast<size_t>(std::popcount(found));
-    // Four at a time, whether they are there or not.
-    do {
-      for (int i = 0; i < 4; ++i, found &= found - 1)
+    // As many as are likely, whether they are there or not.
+    const auto list = [&](int places) __attribute__((always_inline)) {
+      for (int i = 0; i < places; ++i, found &= found - 1)
         *out++ = static_cast<uint16_t>(at + static_cast<size_t>(std::countr_zero(found)));
-    } while (found != 0);
+    };
+    list(2);
+    if (count * kShortLineBytes > at) list(2);
+    while (found != 0) list(4);
   }
   return count;
 }
