@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 
 namespace prefixsort {
@@ -25,8 +26,11 @@ class Pages {
   void release() const;
 
  private:
+  void use_huge_pages(bool wanted) const;
+
   char* data_;
   size_t size_;
+  mutable std::atomic<bool> uses_huge_pages_ = false;
 };
 
 }  // namespace prefixsort
