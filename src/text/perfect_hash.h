@@ -27,7 +27,8 @@ class PerfectHash {
       store(bucket_of(load(keys + at)), &buckets[at]);
     }
     const uint32_t* const moves = moves_.data();
-    one_by_one(count, [&](size_t at) { found[at] = table[homes[at] ^ moves[computed<size_t>(buckets[at])]]; });
+    one_by_one(count,
+               [&](size_t at) { found[at] = table[homes[at] ^ moves[computed<size_t>(buckets[at])]]; });
   }
   size_t memory_bytes() const { return std::span(moves_).size_bytes(); }
 

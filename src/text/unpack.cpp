@@ -152,7 +152,8 @@ class TextBuilder {
     Vector next = 0;
     for (uint32_t at = 0; at < count_; at += kWidth) {
       require(static_cast<uint16_t>(next[kWidth - 1]) <= most_bytes_);
-      if (at % kBatch == 0) fetch_each(last_quarters, bodies_ + at, std::min(count_ - at, kBatch), found.data());
+      if (at % kBatch == 0)
+        fetch_each(last_quarters, bodies_ + at, std::min(count_ - at, kBatch), found.data());
       const Vector given = load(ends_ + at);
       const Vector size = given == UINT32_MAX ? load(&found[at % kBatch]) >> 24 : given;
       const Vector separator_bytes = load(starts_ + at + 1);

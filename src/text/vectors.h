@@ -44,7 +44,9 @@ void gather(const Element* base, Vector& at) {
     if (i % 4 == 0) {
       asm("vpbroadcastd %1, %0" : "=v"(quarters[i / 4]) : "m"(*place(i)));
     } else {
-      asm("vpbroadcastd %1, %0 %{%2%}" : "+v"(quarters[i / 4]) : "m"(*place(i)), "Yk"(static_cast<uint16_t>(0x1111 << i % 4)));
+      asm("vpbroadcastd %1, %0 %{%2%}"
+          : "+v"(quarters[i / 4])
+          : "m"(*place(i)), "Yk"(static_cast<uint16_t>(0x1111 << i % 4)));
     }
   }
   at = _mm512_mask_blend_epi32(0xff00, _mm512_mask_blend_epi32(0xf0f0, quarters[0], quarters[1]),
