@@ -113,6 +113,7 @@ class TextBuilder {
 
   // Leaves the offset of a word in each body.
   void place_fields() {
+    const char* const words = reinterpret_cast<const char*>(lexicon_.words.data());
     const uint32_t* spelled = spelled_;
     Vector all_sizes = 0;
     for (uint32_t at = 0; at < count_; at += kWidth) {
@@ -136,6 +137,7 @@ class TextBuilder {
         store(load(tokens_ + at) | (meaning >> 16 & 7) << FieldList::kSeparatorShift | body, tokens_ + at);
       }
       store(supply == Meaning::kWord ? low * sizeof(Word) : Vector(0), bodies_ + at);
+      ask_for(words, bodies_ + at);
       store(supply == Meaning::kWord     ? Vector(UINT32_MAX)
             : supply == Meaning::kCopied ? Vector(1U << kPlaceBits)
                                          : size,
@@ -146,7 +148,7 @@ class TextBuilder {
       copies_end_ = cpu_.compress(mask_of(supply == Meaning::kCopied), kCounting + at, copies_end_);
     }
     require(spelled == spelled_ + spelled_count_ && mask_of(all_sizes > kMostRunBytes) == 0);
-    const char* const last_quarters = reinterpret_cast<const char*>(lexicon_.words.data() + 1) - 4;
+    const char* const last_quarters = words + sizeof(Word) - 4;
     Batch<uint32_t> found;
     starts_[0] = 0;
     Vector next = 0;

@@ -155,6 +155,13 @@ inline void fetch_each(const auto* base, const uint32_t* places, size_t count, F
   one_by_one(count, [&](size_t at) { found[at] = load_as<Found>(base + computed<size_t>(places[at])); });
 }
 
+// Starts to bring sixteen elements into the cache. `Place` is as much of each number as counts.
+template <typename Place = uint32_t>
+inline void ask_for(const auto* base, const uint32_t* places) {
+  places = computed(places);  // loads are cheaper than taking a vector apart
+  one_by_one(kWidth, [&](size_t at) { __builtin_prefetch(base + load_as<Place>(places + at)); });
+}
+
 // A bit for each answer of a comparison.
 inline uint16_t mask_of(auto answers) {
   return __builtin_bit_cast(uint16_t, __builtin_convertvector(answers, VectorOf<bool>));
