@@ -47,20 +47,29 @@ inline Quarters words_at(const char* text, const uint32_t* starts, Vector sizes)
   return words;
 }
 
-// Finding a word takes three loads in a row. Short loops, each a step further, let many overlap.
-inline void look_up(const Fields fields, const Lexicon& lexicon) {
+// Finding a word takes three loads in a row, which often miss the cache. So sixteen fields take each step a
+// while after they have asked for its data.
+inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
+  constexpr size_t kLag = kBatch - kWidth;  // of the last step
   const Word* const words = lexicon.words.data();
   const uint32_t* const bodies = lexicon.bodies.data();
   std::array<Quarters, kBatch / kWidth> seen;
-  for (size_t first = 0; first < fields.count; first += kBatch) {
-    const size_t end = std::min<size_t>(first + kBatch, fields.count);
-    for (size_t at = first; at < end; at += kWidth) {
+  for (size_t lead = 0; lead < fields.count + kLag; lead += kWidth) {
+    if (const size_t at = lead; at < fields.count) {
       Quarters& some = seen[at % kBatch / kWidth];
       some = words_at(fields.text, fields.starts + at, load(fields.ends + at) - load(fields.starts + at));
       store(hash_of_word(some), fields.hashes + at);
     }
-    lexicon.word_index.look_up(fields.hashes + first, end - first, bodies, fields.bodies + first);
-    for (size_t at = first; at < end; at += kWidth) {
+    if (const size_t at = lead - kWidth; at < fields.count)
+      store(lexicon.word_index.slot(cpu, load(fields.hashes + at)), fields.bodies + at);
+    if (const size_t at = lead - (2 * kWidth); at < fields.count) ask_for(bodies, fields.bodies + at);
+    if (const size_t at = lead - (4 * kWidth); at < fields.count) {
+      one_by_one(kWidth, [&, some = fields.bodies + at](size_t i) {
+        some[i] = bodies[computed<size_t>(some[i])];
+        __builtin_prefetch(words + (some[i] & UINT16_MAX));
+      });
+    }
+    if (const size_t at = lead - kLag; at < fields.count) {
       const Quarters& some = seen[at % kBatch / kWidth];
       const Quarters found = quarters_at(words, fields.bodies + at);
       const Vector differences =
@@ -76,7 +85,7 @@ inline void look_up(const Fields fields, const Lexicon& lexicon) {
 
 }  // namespace
 
-void find_words(const Fields& fields, const Lexicon& lexicon) { run_fastest<look_up>(fields, lexicon); }
+void find_words(const Fields& fields, const Lexicon& lexicon) { run_on_vectors<look_up>(fields, lexicon); }
 
 Fields FieldFinder::find(std::string_view text, const Lexicon& lexicon) {
   const Cut cut = boundaries_.find(text);

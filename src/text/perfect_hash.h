@@ -16,6 +16,9 @@ class PerfectHash {
 
   size_t slots() const { return size_t{1} << (32 - shift_); }
   uint32_t slot(uint32_t key) const { return home_of(key) ^ moves_[bucket_of(key)]; }
+  [[gnu::always_inline]] Vector slot(Vectors cpu, Vector keys) const {
+    return home_of(keys) ^ cpu.gather(moves_.data(), bucket_of(keys));
+  }
   // Copies what a table has in the slots of kBatch keys at most. Their count is rounded up to whole vectors.
   template <typename Entry>
   [[gnu::always_inline]] void look_up(const uint32_t* keys, size_t count, const Entry* table,
