@@ -82,7 +82,7 @@ class RunPacker::BucketPacker {
       lcp = first_lcp(Padded(view(key)), lcp, *self.run_.model_);
       Sums sums;
       do {
-        constexpr ptrdiff_t kAheadKeys = 8;
+        constexpr ptrdiff_t kAheadKeys = kHasTails ? 8 : 24;
         const KeyRef& ahead = key[std::min(kAheadKeys, end - key - 1)];
         for (size_t at = 0; at < (kHasTails ? 448 : 192); at += 64)
           __builtin_prefetch(text + ahead.offset + (kHasTails ? 0 : ahead.word) + at);
