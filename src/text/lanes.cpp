@@ -140,6 +140,7 @@ inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout
     ahead[half] = seed / kSlots % kSlots;
   }
   for (uint32_t* step = end - kLanes; step > path; step -= kLanes) {
+    ByLane slots;
 #pragma unroll
     for (size_t half = 0; half < 2; ++half) {
       const Vector move = load(step + (half * kWidth));
@@ -149,9 +150,12 @@ inline const char* put_lanes(Vectors cpu, const Automata& automata, const Layout
       ahead[half] = ahead[half] << bits[half] | low_bits(value[half], bits[half]);
       low[half] = ahead[half] / kSlots;
       ahead[half] %= kSlots;
-      const Vector slot = (state * kSlots) + ((move >> 9) % kSlots) - width + (value[half] >> bits[half]);
-      value[half] = move != 0 ? cpu.gather(values, slot) & UINT16_MAX : value[half];
+      slots[half] = (state * kSlots) + ((move >> 9) % kSlots) - width + (value[half] >> bits[half]);
     }
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half)
+      value[half] =
+          load(step + (half * kWidth)) != 0 ? cpu.gather(values, slots[half]) & UINT16_MAX : value[half];
     store(low[0] | low[1] << bits[0], step);
     store(bits[0] + bits[1], step + kWidth);
   }

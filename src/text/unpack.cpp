@@ -149,15 +149,12 @@ class TextBuilder {
     }
     require(spelled == spelled_ + spelled_count_ && mask_of(all_sizes > kMostRunBytes) == 0);
     const char* const last_quarters = words + sizeof(Word) - 4;
-    Batch<uint32_t> found;
     starts_[0] = 0;
     Vector next = 0;
     for (uint32_t at = 0; at < count_; at += kWidth) {
       require(static_cast<uint16_t>(next[kWidth - 1]) <= most_bytes_);
-      if (at % kBatch == 0)
-        fetch_each(last_quarters, bodies_ + at, std::min(count_ - at, kBatch), found.data());
       const Vector given = load(ends_ + at);
-      const Vector size = given == UINT32_MAX ? load(&found[at % kBatch]) >> 24 : given;
+      const Vector size = given == UINT32_MAX ? cpu_.gather(last_quarters, load(bodies_ + at)) >> 24 : given;
       const Vector separator_bytes = load(starts_ + at + 1);
       next = running_sums(size + separator_bytes) + next[kWidth - 1];
       store(next, starts_ + at + 1);
