@@ -48,7 +48,7 @@ inline Quarters words_at(const char* text, const uint32_t* starts, Vector sizes)
 }
 
 // Finding a word takes three loads in a row, which often miss the cache. So sixteen fields take each step a
-// while after they have asked for its data.
+// while after they have asked for its data. A place before the first wraps around, and is skipped.
 inline void look_up(Vectors cpu, const Fields fields, const Lexicon& lexicon) {
   constexpr size_t kLag = kBatch - kWidth;  // of the last step
   const Word* const words = lexicon.words.data();

@@ -12,7 +12,7 @@ class Room {
   Element* make(size_t count) {
     if (count > count_) {
       count_ = count + count / 4;
-      elements_ = std::make_unique_for_overwrite<Element[]>(count_ + (kLineBytes / sizeof(Element)));
+      elements_ = std::make_unique_for_overwrite<Element[]>(count_ + 1 + (kLineBytes / sizeof(Element)));
     }
     return get();
   }

@@ -155,11 +155,10 @@ inline void fetch_each(const auto* base, const uint32_t* places, size_t count, F
   one_by_one(count, [&](size_t at) { found[at] = load_as<Found>(base + computed<size_t>(places[at])); });
 }
 
-// Starts to bring sixteen elements into the cache. `Place` is as much of each number as counts.
-template <typename Place = uint32_t>
+// Starts to bring sixteen elements into the cache.
 inline void ask_for(const auto* base, const uint32_t* places) {
   places = computed(places);  // loads are cheaper than taking a vector apart
-  one_by_one(kWidth, [&](size_t at) { __builtin_prefetch(base + load_as<Place>(places + at)); });
+  one_by_one(kWidth, [&](size_t at) { __builtin_prefetch(base + places[at]); });
 }
 
 // A bit for each answer of a comparison.
@@ -196,7 +195,7 @@ inline void put_bits(Vector values, Vector bits, BitWriter& out) {
 }
 
 struct Vectors {
-  // Four bytes from each of those elements on. AVX2's own gathers are slower than this on AMD cores.
+  // Four bytes from each of those elements on. The gather instructions are slower than this on AMD cores.
   template <typename Element>
   Vector gather(const Element* base, Vector at) const {
 #ifdef __x86_64__
