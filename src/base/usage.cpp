@@ -12,10 +12,10 @@
 namespace prefixsort {
 namespace {
 
-uint64_t clock_us(clockid_t clock) {
+uint64_t clock_ms(clockid_t clock) {
   timespec time{};
   ::clock_gettime(clock, &time);
-  return static_cast<uint64_t>((time.tv_sec * 1'000'000) + (time.tv_nsec / 1000));
+  return static_cast<uint64_t>((time.tv_sec * 1000) + (time.tv_nsec / 1'000'000));
 }
 
 // Not getrusage: its peak carries over from the process that started this one.
@@ -29,8 +29,8 @@ uint64_t status_bytes(std::string_view field) {
 
 }  // namespace
 
-uint64_t process_cpu_ms() { return clock_us(CLOCK_PROCESS_CPUTIME_ID) / 1000; }
-uint64_t thread_cpu_us() { return clock_us(CLOCK_THREAD_CPUTIME_ID); }
+uint64_t process_cpu_ms() { return clock_ms(CLOCK_PROCESS_CPUTIME_ID); }
+uint64_t thread_cpu_ms() { return clock_ms(CLOCK_THREAD_CPUTIME_ID); }
 uint64_t resident_bytes() { return status_bytes("VmRSS:"); }
 uint64_t peak_resident_bytes() { return status_bytes("VmHWM:"); }
 

@@ -5,8 +5,7 @@
 namespace prefixsort {
 
 uint64_t process_cpu_ms();
-uint64_t thread_cpu_us();
-inline uint64_t thread_cpu_ms() { return thread_cpu_us() / 1000; }
+uint64_t thread_cpu_ms();
 uint64_t resident_bytes();
 uint64_t peak_resident_bytes();
 

@@ -24,34 +24,20 @@ Pages::Pages(size_t bytes) : size_(bytes) {
          describe_errno(errno));
   }
   data_ = static_cast<char*>(mapped);
-  use_huge_pages(true);
-}
-
-// Both ends keep small pages, so that a small input does not pay for clearing huge ones.
-void Pages::use_huge_pages(bool wanted) const {
+  // Both ends keep small pages, so that a small input does not pay for clearing huge ones.
   constexpr size_t kEndBytes = 256 << 10;
-  if (size_ > kHugePageBytes && uses_huge_pages_.exchange(wanted) != wanted)
-    ::madvise(data_ + kEndBytes, size_ - (2 * kEndBytes), wanted ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  if (bytes > kHugePageBytes) ::madvise(data_ + kEndBytes, bytes - (2 * kEndBytes), MADV_HUGEPAGE);
 }
 
-// A huge page costs a tenth of as many small ones. But the host of a virtual machine may have taken free huge
-// pages away, and then it costs three times as much. So each step takes the kind that has been cheaper of
-// late. The other's price sinks slowly, until it gets another try. See journal/origins-passes.md.
+// The host of a virtual machine may take free huge pages away, and one then takes milliseconds to get back.
+// Small pages were mostly in use a moment ago.
 void Pages::populate(size_t bytes, size_t from) const {
-  constexpr uint64_t kLaterUs = 600;  // that small pages cost in the TLB, and to give back
-  static std::atomic<uint64_t> huge_us = 0;
-  static std::atomic<uint64_t> small_us = 2000;
+  constexpr uint64_t kDearMs = 3;
   const size_t end = std::min(from + bytes, size_);
   for (size_t at = from; at < end; at += kHugePageBytes) {
-    const bool is_huge = huge_us <= small_us;
-    use_huge_pages(is_huge);
-    const uint64_t before_us = thread_cpu_us();
+    const uint64_t before_ms = thread_cpu_ms();
     ::madvise(data_ + at, std::min(kHugePageBytes, end - at), MADV_POPULATE_WRITE);
-    if (end - at < kHugePageBytes) break;
-    std::atomic<uint64_t>& price_us = is_huge ? huge_us : small_us;
-    std::atomic<uint64_t>& other_us = is_huge ? small_us : huge_us;
-    price_us = ((3 * price_us) + thread_cpu_us() - before_us + (is_huge ? 0 : kLaterUs)) / 4;
-    other_us = other_us * 127 / 128;
+    if (thread_cpu_ms() - before_ms >= kDearMs) ::madvise(data_, size_, MADV_NOHUGEPAGE);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 
 namespace prefixsort {
@@ -26,11 +25,8 @@ class Pages {
   void release() const;
 
  private:
-  void use_huge_pages(bool wanted) const;
-
   char* data_;
   size_t size_;
-  mutable std::atomic<bool> uses_huge_pages_ = false;
 };
 
 }  // namespace prefixsort
