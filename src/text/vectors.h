@@ -19,6 +19,10 @@
 namespace prefixsort::text {
 
 constexpr uint32_t kWidth = 16;
+// So many numbers go through several short loops in turn, and stay in the first cache.
+constexpr uint32_t kBatch = 8 * kWidth;
+template <typename Element>
+struct alignas(64) Batch : std::array<Element, kBatch> {};
 template <typename Element, size_t kCount = kWidth>
 using VectorOf __attribute__((ext_vector_type(kCount))) = Element;
 using Vector = VectorOf<uint32_t>;
@@ -27,9 +31,26 @@ constexpr Vector kCounting = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 
 #ifdef __x86_64__
 #pragma clang attribute push(__attribute__((target("arch=x86-64-v4"))), apply_to = function)
 namespace avx512 {
-template <int kScale>
-void gather(const void* base, Vector& at) {
-  at = _mm512_i32gather_epi32(at, base, kScale);
+// Each load is broadcast under a mask. The compiler would turn intrinsics for that into slower inserts.
+template <typename Element>
+void gather(const Element* base, Vector& at) {
+  asm("" : "+m"(at));
+  const auto place = [&](size_t i) {
+    return reinterpret_cast<const std::array<char, 4>*>(base + reinterpret_cast<const uint32_t*>(&at)[i]);
+  };
+  std::array<Vector, 4> quarters;
+#pragma unroll
+  for (size_t i = 0; i < kWidth; ++i) {
+    if (i % 4 == 0) {
+      asm("vpbroadcastd %1, %0" : "=v"(quarters[i / 4]) : "m"(*place(i)));
+    } else {
+      asm("vpbroadcastd %1, %0 %{%2%}"
+          : "+v"(quarters[i / 4])
+          : "m"(*place(i)), "Yk"(static_cast<uint16_t>(0x1111 << i % 4)));
+    }
+  }
+  at = _mm512_mask_blend_epi32(0xff00, _mm512_mask_blend_epi32(0xf0f0, quarters[0], quarters[1]),
+                               _mm512_mask_blend_epi32(0xf0f0, quarters[2], quarters[3]));
 }
 inline void compress(uint16_t mask, Vector& all) { all = _mm512_mask_compress_epi32(all, mask, all); }
 inline void expand(uint16_t mask, Vector& all) { all = _mm512_mask_expand_epi32(all, mask, all); }
@@ -119,6 +140,27 @@ inline Vector load_quarters(auto place_of) {
                                  5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
 }
 
+// Visits each place of the vectors that hold `count` numbers. From one list in memory to another, plain loads
+// are quicker than gathers.
+inline void one_by_one(size_t count, auto visit) {
+  for (size_t first = 0; first < count; first += kWidth) {
+#pragma unroll
+    for (size_t i = 0; i < kWidth; ++i) visit(first + i);
+  }
+}
+
+// Copies what starts at each of those elements.
+template <typename Found>
+inline void fetch_each(const auto* base, const uint32_t* places, size_t count, Found* found) {
+  one_by_one(count, [&](size_t at) { found[at] = load_as<Found>(base + computed<size_t>(places[at])); });
+}
+
+// Starts to bring sixteen elements into the cache.
+inline void ask_for(const auto* base, const uint32_t* places) {
+  places = computed(places);  // loads are cheaper than taking a vector apart
+  one_by_one(kWidth, [&](size_t at) { __builtin_prefetch(base + places[at]); });
+}
+
 // A bit for each answer of a comparison.
 inline uint16_t mask_of(auto answers) {
   return __builtin_bit_cast(uint16_t, __builtin_convertvector(answers, VectorOf<bool>));
@@ -153,11 +195,11 @@ inline void put_bits(Vector values, Vector bits, BitWriter& out) {
 }
 
 struct Vectors {
-  // Four bytes from each of those elements on. AVX2's own gathers are slower than this on AMD cores.
+  // Four bytes from each of those elements on. The gather instructions are slower than this on AMD cores.
   template <typename Element>
   Vector gather(const Element* base, Vector at) const {
 #ifdef __x86_64__
-    if (level == CpuLevel::kAvx512) return avx512::gather<sizeof(Element)>(base, at), at;
+    if (level == CpuLevel::kAvx512) return avx512::gather(base, at), at;
 #endif
     Vector found;
     asm("" : "+m"(at));  // loads are cheaper than taking the vector apart
