@@ -35,6 +35,8 @@ size_t WindowSize::piece_bytes() const {
 
 size_t WindowSize::smooth_bytes() const {
   constexpr double kReplyMs = 3;
+  // Where the cores set the pace, the rate says nothing of the link, and each call costs thread switches.
+  if (took_ms_.samples > 0 && !links_are_busy()) return piece_bytes();
   return std::max(kLeastPieceBytes, static_cast<size_t>(peak_bytes_per_ms_ * kReplyMs));
 }
 

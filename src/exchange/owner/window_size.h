@@ -17,7 +17,8 @@ class WindowSize {
   double bytes() const;
   // The most to ask for in one call. On a thin link that is less than a packet.
   size_t piece_bytes() const;
-  // Replies of this size keep a link full with a short queue. Larger ones collide, and leave gaps.
+  // Replies of this size keep a link full with a short queue. Larger ones collide, and leave gaps, but only
+  // on links that are busy.
   size_t smooth_bytes() const;
   // A call that has been open for this long waits at its origin, and is no burden to the link.
   int64_t lapse_ms() const;

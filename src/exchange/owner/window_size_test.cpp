@@ -57,6 +57,12 @@ TEST(WindowSize, OnlyTimeInTheLinksQueuesShowsThatTheyAreBusy) {
   }
 }
 
+TEST(WindowSize, RepliesAreCutSmallOnlyForBusyOrUnknownLinks) {
+  EXPECT_EQ(WindowSize().smooth_bytes(), 32U << 10);
+  EXPECT_EQ(after_replies(20, 0, 0).smooth_bytes(), 32U << 10);
+  EXPECT_GT(after_replies(20, 0, 0, 10 * kReplyBytes).smooth_bytes(), 10 * kReplyBytes);
+}
+
 TEST(WindowSize, EachKindOfCallHasItsOwnSize) {
   WindowSize size = after_replies(2, 0, 0);
   for (int left = 300; left > 0; --left) size.note_reply(1, 500);
