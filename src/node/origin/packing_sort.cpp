@@ -81,11 +81,9 @@ bool suits_packing(std::string_view first_lines) {
 // Every range needs the sort, so it gets the cores first. But merges free the slots that keep the links busy,
 // so it pauses for them while it is well ahead of the owners, and they can fill the cores.
 void yield_to_merges(NodeContext& node, const SliceTable& slices, size_t ranges) {
-  constexpr int kMostPauseMs = 50;
-  for (int ms = 0; ms < kMostPauseMs && slices.lead() > 1 + (ranges / 16) &&
-                   node.merge_turns.in_use() >= node.limits.threads;
-       ++ms)
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  constexpr auto kLongestPause = std::chrono::milliseconds(50);
+  if (slices.lead() > 1 + (ranges / 16))
+    node.merge_turns.await_fewer_than(node.limits.threads, kLongestPause);
 }
 
 // However the sort ends, the calls that wait for it must go on.
