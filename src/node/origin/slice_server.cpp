@@ -76,8 +76,8 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
                             : Bounds::of_range(loaded->plan.splitters, request.range());
   const Packing packing = whole ? Packing() : loaded->plan.packing;
   const auto removals = request.has_removals() ? fetch_removals(node_, session.job, [] {}) : nullptr;
-  OriginSlice& slice =
-      session.slice.emplace(node_.buffers, packing, node_.limits.packet_bytes_for(packing), local);
+  OriginSlice& slice = session.slice.emplace(node_.buffers, packing,
+                                             node_.limits.packet_bytes_for(packing, request.step()), local);
   if (!local) slice.set_codec(choose_codec(packing));
 
   pb::SliceReply reply;
