@@ -45,12 +45,16 @@ void IndexedWriter::end_block() {
   };
   require(!proven_ || decoded_.columns_digest() == columns_digest);
   uint64_t digest = 0;
-  ProvenBlock block(decoded_, std::max<size_t>(block_.separator.size(), 1) - 1);
-  proven_ ? proven_(block) : block.read([&](const Entry& entry) { digest = digest_with(entry, digest); });
-  block_.keys += block.sums.keys;
-  block_.text_bytes += block.sums.text_bytes;
-  front_coded_bytes_ += block.sums.front_coded_bytes;
-  head_.longest_key_bytes = std::max(head_.longest_key_bytes, block.sums.longest_key_bytes);
+  const auto take = [&](const Entry& entry) __attribute__((always_inline)) {
+    block_.keys += entry.count;
+    block_.text_bytes += (entry.key.size() + 1) * entry.count;
+    front_coded_bytes_ += entry.key.size() - entry.lcp + 2;
+    head_.longest_key_bytes = std::max(head_.longest_key_bytes, entry.key.size());
+    if (proven_) return proven_(entry, decoded_);
+    digest = digest_with(entry, digest);
+  };
+  take(Entry(decoded_.entry().key, std::max<size_t>(block_.separator.size(), 1) - 1, decoded_.entry().count));
+  while (decoded_.next()) take(decoded_.entry());
   require(digest == std::exchange(given_, 0));
   invariant(block_.keys >= decoded_.entries(), "a key occurs at least once");
   if (block_.text_bytes > kMostKeptBytes) replace(decoded_, BlockIterator(model_));

@@ -8,32 +8,6 @@
 
 namespace prefixsort {
 
-// A block that was just packed, decoded again.
-struct ProvenBlock {
-  // Shows each entry, and adds them up. `keys` stands at it meanwhile.
-  [[gnu::always_inline]] void read(auto take) {
-    Sums so_far;
-    for (Entry entry{keys.entry().key, first_lcp, keys.entry().count};; entry = keys.entry()) {
-      so_far.keys += entry.count;
-      so_far.text_bytes += (entry.key.size() + 1) * entry.count;
-      so_far.front_coded_bytes += entry.key.size() - entry.lcp + 2;
-      so_far.longest_key_bytes = std::max(so_far.longest_key_bytes, entry.key.size());
-      take(entry);
-      if (!keys.next()) break;
-    }
-    sums = so_far;
-  }
-
-  BlockIterator& keys;
-  uint32_t first_lcp;
-  struct Sums {
-    uint64_t keys = 0;
-    uint64_t text_bytes = 0;
-    uint64_t front_coded_bytes = 0;
-    size_t longest_key_bytes = 0;
-  } sums;
-};
-
 // Makes the blocks and the index of a key file of version 5. Its caller stores them: `out` always takes the
 // bytes that will lie at `offset`.
 // Checksums are taken of packed bytes, and so cannot show a packer's bug. So each block is decoded again, and
@@ -48,15 +22,13 @@ class IndexedWriter {
     return builder_.ends_before(entry) || (tiny_ && builder_.entries() == 3);
   }
   template <typename Text = std::string_view>
-  [[gnu::always_inline]] void add(const Entry& entry, Padded packed_tail = {}) {
+  void add(const Entry& entry, Padded packed_tail = {}) {
     if (builder_.empty()) start_block(entry.key.substr(0, head_.blocks > 0 ? entry.lcp + 1 : 0));
     if (!proven_) given_ = digest_with(entry, given_);
     builder_.add<Text>(entry, packed_tail);
   }
-  // Has each block read by the caller. The writer then proves only the heads, LCPs and counts by itself, and
-  // leaves the keys' digest to the caller. `add` then takes a head for the key, if it comes with its packed
-  // tail.
-  void show_proven(std::function<void(ProvenBlock&)> proven) { proven_ = std::move(proven); }
+  // See KeyFileWriter.
+  void show_proven(std::function<void(const Entry&, BlockIterator&)> proven) { proven_ = std::move(proven); }
   text::FieldList& known_fields() { return builder_.known_fields(); }
   // Packs and proves the block, if it has an entry. `store_block` must follow.
   void end_block();
@@ -82,7 +54,7 @@ class IndexedWriter {
   std::shared_ptr<const KeyModel> model_;
   BlockBuilder builder_;
   std::string ended_block_;
-  std::function<void(ProvenBlock&)> proven_;
+  std::function<void(const Entry&, BlockIterator&)> proven_;
   BlockIterator decoded_{model_};
   uint64_t given_ = 0;  // the digest of the block's entries, in order
   bool tiny_;

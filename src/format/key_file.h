@@ -41,8 +41,6 @@ struct KeyFileOptions {
   bool tiny = false;
 };
 
-class IndexedWriter;
-
 class KeyFileWriter {
  public:
   // With a model, even the empty one, the file has version 5 and holds the model, and `codec` packs the
@@ -67,8 +65,11 @@ class KeyFileWriter {
     block_.add<Text>(entry);
     if (block_.is_full()) end_block();
   }
-  // For version 5. Whoever adds entries there must call `end_block` when it asks for that.
-  IndexedWriter& indexed();
+  // Has each entry shown again as it is decoded from its packed block, which also gives its packed tail. The
+  // writer then proves only the heads, LCPs and counts by itself, and leaves the keys' digest to the caller.
+  // `add` then takes a head for the key, if it comes with its packed tail.
+  void show_proven(std::function<void(const Entry&, BlockIterator&)> proven);
+  text::FieldList& known_fields();  // see BlockBuilder
   // So that all entries so far are proven.
   void end_block();
   // In place of `add`, for version 5: a block that the file's model has packed, finished with its first

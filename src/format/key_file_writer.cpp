@@ -166,7 +166,11 @@ void KeyFileWriter::start_block(const Entry& first) {
   if (state_->options.signpost_bytes > 0) state_->signposts.add(state_->lists[kBlockList].slots, first);
 }
 
-IndexedWriter& KeyFileWriter::indexed() { return *state_->indexed; }
+void KeyFileWriter::show_proven(std::function<void(const Entry&, BlockIterator&)> proven) {
+  state_->indexed->show_proven(std::move(proven));
+}
+
+text::FieldList& KeyFileWriter::known_fields() { return state_->indexed->known_fields(); }
 
 void KeyFileWriter::end_block() {
   if (!is_indexed_) return state_->add_block(block_);

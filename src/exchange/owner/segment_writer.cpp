@@ -1,26 +1,9 @@
 #include "exchange/owner/segment_writer.h"
 
-#include "base/cpu.h"
 #include "format/key_model_codes.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
-
-[[gnu::always_inline]] inline void SegmentWriter::take_proven(SegmentWriter& self, ProvenBlock& block) {
-  constexpr uint64_t kKeysPerCheck = 4096;
-  invariant(self.unproven_.size() == block.keys.entries(), "a block has the keys that went in");
-  const Unproven* next = self.unproven_.data();
-  const bool is_unique = self.options_.layout.unique();
-  RecoveryWriter* const recovery = self.options_.recovery;
-  block.read([&](const Entry& entry) __attribute__((always_inline)) {
-    const auto [count, is_covered] = *next++;
-    self.summary_.add({entry.key, entry.lcp, is_unique ? count : entry.count});
-    if (recovery != nullptr)
-      is_covered ? recovery->add(entry, block.keys.packed_tail()) : recovery->pass(entry);
-  });
-  if (self.summary_.distinct_keys() % kKeysPerCheck < self.unproven_.size()) self.options_.check();
-  self.unproven_.clear();
-}
 
 SegmentWriter::SegmentWriter(File file, Options options)
     : options_(std::move(options)),
@@ -30,7 +13,19 @@ SegmentWriter::SegmentWriter(File file, Options options)
         if (options_.recovery != nullptr) options_.recovery->add_order_record(record);
       }),
       summary_(file_, options_.bounds, options_.layout) {
-  keys_.show_proven([this](ProvenBlock& block) { run_fastest<take_proven>(*this, block); });
+  file_.show_proven([this](const Entry& entry, BlockIterator& block) { take_proven(entry, block); });
+}
+
+[[gnu::always_inline]] inline void SegmentWriter::take_proven(const Entry& entry, BlockIterator& block) {
+  const auto [count, is_covered] = unproven_.at(block.number());
+  if (block.number() + 1 == block.entries()) unproven_.clear();
+  summary_.add({entry.key, entry.lcp, options_.layout.unique() ? count : entry.count});
+  if (is_covered) {
+    options_.recovery->add(entry, block.packed_tail());
+  } else if (options_.recovery != nullptr) {
+    options_.recovery->pass(entry);
+  }
+  if (summary_.distinct_keys() % 4096 == 0) options_.check();
 }
 
 Padded SegmentWriter::unpack(Padded head, Padded packed_tail) {

@@ -8,7 +8,6 @@
 #include "exchange/owner/range_summary.h"
 #include "exchange/recovery/order.h"
 #include "exchange/recovery/recovery_file.h"
-#include "format/indexed_writer.h"
 
 namespace prefixsort {
 
@@ -58,14 +57,10 @@ class SegmentWriter {
     if (options_.turns != nullptr &&
         key.size() + (2 * packed_tail_.size()) >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
       turn_ = options_.turns->turn.take(options_.check);
-    const Entry entry{key, lcp, options_.layout.unique() ? 1 : count};
-    invariant(lcp <= key.size() && key.size() <= kMaxKeyBytes, "a key is well formed");
-    if (keys_.ends_block_before(entry)) [[unlikely]]
-      file_.end_block();
-    keys_.add<Padded>(entry, packed_tail_);
+    file_.add<Padded>({key, lcp, options_.layout.unique() ? 1 : count}, packed_tail_);
     unproven_.emplace_back(count, std::exchange(is_covered_, false));
   }
-  text::FieldList& known_fields() { return keys_.known_fields(); }
+  text::FieldList& known_fields() { return file_.known_fields(); }
   const KeyModel& model() const { return *options_.model; }
 
   // Completes `metadata` with the totals, edges and parts, and stores it. Does not sync.
@@ -82,13 +77,12 @@ class SegmentWriter {
     is_first ? order_.add_key(position) : order_.add_to_last_key(position);
     if (options_.recovery != nullptr) is_covered_ |= options_.recovery->covers(position);
   }
-  static void take_proven(SegmentWriter& self, ProvenBlock& block);
+  void take_proven(const Entry& entry, BlockIterator& block);
   Padded unpack(Padded head, Padded packed_tail);
 
   std::shared_ptr<void> turn_;  // from the first long key on
   Options options_;
   KeyFileWriter file_;
-  IndexedWriter& keys_ = file_.indexed();
   OrderWriter order_;
   RangeSummary summary_;
   std::vector<Unproven> unproven_;

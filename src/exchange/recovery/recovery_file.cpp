@@ -17,9 +17,8 @@ std::vector<bool> positions_of(const Ids& source_set, const Ids& sources) {
 RecoveryWriter::RecoveryWriter(File file, const Ids& source_set, const Ids& covers,
                                std::shared_ptr<const KeyModel> model)
     : file_(std::move(file), {.codec = Codec::kSmall, .scale = BlockScale::kLarge}, std::move(model)),
-      covers_(to_id_set(covers)) {
-  std::ranges::copy(positions_of(source_set, covers), std::back_inserter(covered_));
-}
+      covers_(to_id_set(covers)),
+      covered_(positions_of(source_set, covers)) {}
 
 void RecoveryWriter::finish(const pb::SegmentMetadata& segment) {
   pb::FileInfo metadata;

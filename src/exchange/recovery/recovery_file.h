@@ -20,7 +20,7 @@ class RecoveryWriter {
  public:
   RecoveryWriter(File file, const Ids& source_set, const Ids& covers, std::shared_ptr<const KeyModel> model);
 
-  bool covers(uint32_t position) const { return covered_.at(position) != 0; }
+  bool covers(uint32_t position) const { return covered_.at(position); }
   // Every key of the range is either added, if a covered source has it, or passed.
   void pass(const Entry& entry) { lcp_ = std::min(lcp_, entry.lcp); }
   void add(const Entry& entry, Padded packed_tail = {}) {
@@ -32,7 +32,7 @@ class RecoveryWriter {
  private:
   KeyFileWriter file_;
   pb::IdSet covers_;
-  std::vector<uint8_t> covered_;
+  std::vector<bool> covered_;
   uint32_t lcp_ = 0;  // with the last key written
 };
 
