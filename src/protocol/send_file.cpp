@@ -26,11 +26,9 @@ void OutgoingFile::append(std::string_view bytes) {
 }
 
 void OutgoingFile::send_between(const auto& file, uint64_t begin, uint64_t end) {
-  // On a thin link, four small pages leave fewer gaps than two large ones: see journal/wide-links.md.
-  constexpr uint64_t kSmallPageBytes = 56 << 10;
   for (uint64_t bytes = 0; begin < end; begin += bytes) {
     const bool is_thin = window_bytes() == 2 * page_bytes_;
-    bytes = std::min({is_thin ? kSmallPageBytes : UINT64_MAX, page_bytes_, end - begin});
+    bytes = std::min({is_thin ? thin_page_bytes_ : UINT64_MAX, page_bytes_, end - begin});
     std::string page(bytes, '\0');
     file.read_at(begin, page.data(), page.size());
     send(size_ + begin, std::move(page));

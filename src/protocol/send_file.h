@@ -22,7 +22,8 @@ class OutgoingFile {
   ~OutgoingFile();
 
   uint64_t id() const { return id_; }
-  void limit_pages(uint64_t bytes) { page_bytes_ = std::min(page_bytes_, bytes); }
+  // For a caller that knows what suits the link.
+  void limit_pages(uint64_t bytes) { thin_page_bytes_ = page_bytes_ = std::min(page_bytes_, bytes); }
 
   void append(std::string_view bytes);
   void append_file(const File& file);
@@ -46,6 +47,8 @@ class OutgoingFile {
   std::map<uint64_t, uint64_t> open_;  // the sizes of pages, by offset
   // A page costs half a dozen thread switches, whatever its size: see journal/data-path.md.
   uint64_t page_bytes_ = 128 << 10;
+  // On a thin link, four small pages leave fewer gaps than two large ones: see journal/wide-links.md.
+  uint64_t thin_page_bytes_ = 56 << 10;
   uint64_t size_ = 0;
   uint64_t open_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
