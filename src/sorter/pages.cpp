@@ -30,19 +30,14 @@ Pages::Pages(size_t bytes) : size_(bytes) {
 }
 
 // The host of a virtual machine may take free huge pages away, and one then takes milliseconds to get back.
-// Small pages were mostly in use a moment ago. But one dear page among many cheap ones is no reason to give
-// up.
+// Small pages were mostly in use a moment ago.
 void Pages::populate(size_t bytes, size_t from) const {
-  constexpr double kSmallPagesMs = 1.5;
-  constexpr double kMostLostMs = 10;
-  thread_local double lost_ms = 0;
+  constexpr uint64_t kDearMs = 3;
   const size_t end = std::min(from + bytes, size_);
   for (size_t at = from; at < end; at += kHugePageBytes) {
     const uint64_t before_ms = thread_cpu_ms();
     ::madvise(data_ + at, std::min(kHugePageBytes, end - at), MADV_POPULATE_WRITE);
-    const auto took_ms = static_cast<double>(thread_cpu_ms() - before_ms);
-    lost_ms = std::clamp(lost_ms + took_ms - kSmallPagesMs, 0.0, kMostLostMs);
-    if (lost_ms >= kMostLostMs) ::madvise(data_, size_, MADV_NOHUGEPAGE);
+    if (thread_cpu_ms() - before_ms >= kDearMs) ::madvise(data_, size_, MADV_NOHUGEPAGE);
   }
 }
 
