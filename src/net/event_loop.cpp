@@ -7,12 +7,6 @@
 #include "base/error.h"
 
 namespace prefixsort {
-namespace {
-
-thread_local EventLoop* batching = nullptr;
-thread_local bool has_batched = false;
-
-}  // namespace
 
 EventLoop::EventLoop() : io_context(1), wake_(*this) {
   const int descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
@@ -30,20 +24,8 @@ void EventLoop::submit(std::function<void()> task) {
   std::unique_lock lock(mutex_);
   tasks_.push_back(std::move(task));
   lock.unlock();
-  if (batching == this) {
-    has_batched = true;
-    return;
-  }
   // Even if the queue was not empty: whoever filled it may have lost its core before this line.
   ::eventfd_write(wake_.native_handle(), 1);
-}
-
-std::shared_ptr<void> EventLoop::batch() {
-  invariant(batching == nullptr, "a thread has one batch at a time");
-  return {batching = this, [](EventLoop* loop) {
-            batching = nullptr;
-            if (std::exchange(has_batched, false)) ::eventfd_write(loop->wake_.native_handle(), 1);
-          }};
 }
 
 void EventLoop::close() {

@@ -17,8 +17,6 @@ class EventLoop : public boost::asio::io_context {
 
   // Thread-safe. Tasks run in the order of posting.
   void submit(std::function<void()> task);
-  // What this thread submits while the token lives may wait until it ends.
-  std::shared_ptr<void> batch();
   // On the loop's thread. Lets `run` return once there is no other work; other threads' later tasks never
   // run.
   void close();

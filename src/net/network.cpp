@@ -345,8 +345,6 @@ Reply Network::call(NodeId peer, std::string request, CallOptions options) {
   return reply;
 }
 
-std::shared_ptr<void> Network::batch() { return state_->context.io->batch(); }
-
 void Network::dial(NodeId peer, Charge charge) {
   state_->post([state = state_.get(), peer, charge] { state->dial(peer, charge); });
 }

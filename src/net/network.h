@@ -109,9 +109,6 @@ class Network {
   void call(NodeId peer, std::string request, CallOptions options, Callback done);
   // Waits for the reply, and throws its error.
   Reply call(NodeId peer, std::string request, CallOptions options);
-  // This thread's calls may wait until the token ends, so it must wait for no reply meanwhile. On a busy core
-  // that saves two thread switches for each.
-  std::shared_ptr<void> batch();
   // Opens the main connection to the peer ahead of any call, unless there is one. Thread-safe.
   void dial(NodeId peer, Charge charge);
   // Closes this node's connections to the peer, failing their calls.

@@ -230,13 +230,7 @@ SliceChannel::Answer RemoteSlices::next() {
       watch(watched_ms_ = now_ms);
       find_funds(now_ms);
     }
-    std::shared_ptr<void> calls = node_.network.batch();
     node_.puller.pump();
-    // The network's thread takes the core as it wakes, and needs the lock for the replies.
-    lock.unlock();
-    calls.reset();
-    lock.lock();
-    if (error_) throw Error(*error_);
     if (answers_.empty()) continue;
     Answer answer = std::move(answers_.front());
     answers_.pop_front();
