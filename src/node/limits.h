@@ -40,8 +40,7 @@ struct Limits {
     const uint64_t most_packet_bytes = std::clamp<uint64_t>(cluster.nodes.size() << 12, 64 << 10, 256 << 10);
     packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 10, 16 << 10, most_packet_bytes);
     fast_packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 64, packet_bytes, 256 << 10);
-    whole_packet_bytes = std::clamp<uint64_t>(std::min(per_peer_bytes >> 8, cluster.memory_bytes >> 12),
-                                              packet_bytes, 256 << 10);
+    block_packet_bytes = std::min<uint64_t>({per_peer_bytes >> 8, cluster.memory_bytes >> 12, 256 << 10});
     open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     replies_bytes = cluster.memory_bytes / 16;
@@ -53,10 +52,11 @@ struct Limits {
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
 
-  // For a slice that is opened with that step.
-  size_t packet_bytes_for(const Packing& packing, pb::SliceRequest::Step step) const {
-    if (packing.fast_network) return fast_packet_bytes;
-    return packing.whole_keys && step == pb::SliceRequest::HEADS ? whole_packet_bytes : packet_bytes;
+  size_t packet_bytes_for(const Packing& packing) const {
+    return packing.fast_network ? fast_packet_bytes : packet_bytes;
+  }
+  size_t longest_packet_bytes_for(const Packing& packing) const {
+    return std::max(packet_bytes_for(packing), packing.whole_keys ? block_packet_bytes : 0);
   }
 
   unsigned threads;
@@ -78,7 +78,7 @@ struct Limits {
   size_t chunk_bytes;
   size_t packet_bytes;        // before packing
   size_t fast_packet_bytes;   // the same where no link's queue is in the way
-  size_t whole_packet_bytes;  // and for slices that go whole, which owners cut to suit their links
+  size_t block_packet_bytes;  // of a run's whole blocks. Owners cut it to suit their links
   size_t open_calls;          // for packets
   size_t page_bytes;          // of a reply to a reader
   uint64_t replies_bytes;     // that wait for clients' links

@@ -57,7 +57,8 @@ void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, 
   try_whole_keys({runs, bounds}, rebuilds ? std::string_view() : bounds.from, true, preface);
 }
 
-void OriginSlice::open(const SlicePlace& place, const Bounds& bounds) {
+void OriginSlice::open(const SlicePlace& place, const Bounds& bounds, size_t block_packet_bytes) {
+  block_packet_bytes_ = block_packet_bytes;
   open_stored({place, packing_.model, bounds.from, scratch_});
 }
 
@@ -75,7 +76,7 @@ void OriginSlice::open_stored(StoredSlice slice) {
 }
 
 bool OriginSlice::try_blocks(const StoredSlice& slice, bool with_tails) {
-  PacketWriter out = start_reply();
+  PacketWriter out = start_reply(with_tails ? block_packet_bytes_ : 0);
   for (SpillBuffer::Reader blocks(slice.blocks); const auto block = next_block(blocks);)
     with_tails ? out.add_block(*block) : out.add_block(block_without_tails(*block));
   out.finish();
@@ -85,10 +86,11 @@ bool OriginSlice::try_blocks(const StoredSlice& slice, bool with_tails) {
   return local_ || slice_budget_.covers(spent_bytes_);
 }
 
-PacketWriter OriginSlice::start_reply() {
+PacketWriter OriginSlice::start_reply(size_t least_packet_bytes) {
   reply_.clear();
   reply_reader_.emplace(reply_);
-  return {reply_, packet_bytes_, packing_.codec, local_ ? nullptr : packing_.model.get()};
+  return {reply_, std::max(packet_bytes_, least_packet_bytes), packing_.codec,
+          local_ ? nullptr : packing_.model.get()};
 }
 
 // What the keys cost is known only once they are packed, so this packs them and then looks at the budget.

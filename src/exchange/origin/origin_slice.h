@@ -42,8 +42,9 @@ class OriginSlice {
   using Preface = std::function<void(PacketWriter&)>;
   void open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
             std::string_view secret, const Preface& preface = {});
-  // The same for HEADS.
-  void open(const SlicePlace& place, const Bounds& bounds);
+  // The same for HEADS. Blocks that go whole may have larger packets than records, as they are not packed
+  // again.
+  void open(const SlicePlace& place, const Bounds& bounds, size_t block_packet_bytes = 0);
   // Takes the step, and answers with the first or next packet of its reply.
   pb::SliceReply answer(const pb::SliceRequest& request);
   bool finished() const { return last_step_ && !reply_reader_; }
@@ -59,10 +60,11 @@ class OriginSlice {
   void extend_stored_heads(uint64_t asks_left, PacketWriter& out);
   void send_tails();
   void answer_about_fingerprints();
-  PacketWriter start_reply();
+  PacketWriter start_reply(size_t least_packet_bytes = 0);
 
   Packing packing_;
   size_t packet_bytes_;
+  size_t block_packet_bytes_ = 0;
   bool local_;
   Scratch scratch_;
   UnsentKeys unsent_{scratch_};

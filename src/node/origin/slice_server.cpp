@@ -76,8 +76,8 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
                             : Bounds::of_range(loaded->plan.splitters, request.range());
   const Packing packing = whole ? Packing() : loaded->plan.packing;
   const auto removals = request.has_removals() ? fetch_removals(node_, session.job, [] {}) : nullptr;
-  OriginSlice& slice = session.slice.emplace(node_.buffers, packing,
-                                             node_.limits.packet_bytes_for(packing, request.step()), local);
+  OriginSlice& slice =
+      session.slice.emplace(node_.buffers, packing, node_.limits.packet_bytes_for(packing), local);
   if (!local) slice.set_codec(choose_codec(packing));
 
   pb::SliceReply reply;
@@ -98,7 +98,7 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
     const auto table = may_take_blocks(request) ? table_for(session.job, request) : nullptr;
     if (const auto place = table ? table->find(loaded->plan, request.range()) : std::nullopt) {
       node_.store.info(file);  // throws if it has been set aside
-      return slice.open(*place, bounds);
+      return slice.open(*place, bounds, node_.limits.longest_packet_bytes_for(packing));
     }
     session.runs = runs_of(file);
     if (removals)

@@ -83,9 +83,8 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
   // A segment that only serves to make a delta is not packed.
   const auto& model = command.has_update() ? KeyModel::none() : packing.model;
   {
-    RemoteSlices channel(
-        node, task, job, source_set, opening_of(command),
-        {budget, outcome, node.limits.packet_bytes_for(packing, pb::SliceRequest::HEADS), !command.race()});
+    RemoteSlices channel(node, task, job, source_set, opening_of(command),
+                         {budget, outcome, node.limits.longest_packet_bytes_for(packing), !command.race()});
     for (const pb::SegmentNames& slice : command.base_slices()) {
       pb::SliceRequest& opening = channel.add_last_opening();
       *opening.mutable_segments() = slice;

@@ -59,9 +59,8 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
     opening.set_plan_epoch(command.plan_epoch());
     return std::make_unique<RemoteSlices>(
         node, task, job, sources, std::move(opening),
-        RemoteSlices::Accounting{budget, outcome,
-                                 node.limits.packet_bytes_for(plan.packing, pb::SliceRequest::FINGERPRINTS),
-                                 !command.race(), &turns});
+        RemoteSlices::Accounting{budget, outcome, node.limits.packet_bytes_for(plan.packing), !command.race(),
+                                 &turns});
   };
   RangeUpdate update(base, node.buffers,
                      {Bounds::of_range(plan.splitters, command.range()), command.layout(), plan.packing,
