@@ -56,21 +56,32 @@ void PagePool::release() {
 
 void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
   constexpr size_t kPagesPerText = 8;
-  const size_t most_pages = std::max<size_t>(options_.piece_bytes / PagePool::kPageBytes, 1);
+  constexpr size_t kSpareBytes = 2 * kPagesPerText * PagePool::kPageBytes;  // for one more part, and the link
+  const size_t room_bytes = std::min(lines.bytes, options_.piece_bytes) + kSpareBytes;
+  const auto room = std::make_unique_for_overwrite<char[]>(room_bytes);
   std::string text;
-  std::string piece;
-  piece.reserve(std::min(lines.bytes, most_pages * PagePool::kPageBytes) + (2 * PagePool::kPageBytes));
-  // The last piece is written first, so that the one before can name it.
-  for (size_t end = lines.pages.size(), begin = 0; end > 0; end = begin) {
-    begin = end - (end / (1 + ((end - 1) / most_pages)));
-    piece = bytes_of(spilled.first);
-    for (size_t page = begin; page < end; text.clear()) {
-      for (size_t left = kPagesPerText; left > 0 && page < end; --left, ++page) {
-        (is_packed() ? text : piece) += page_of(lines, page);
-        pool.give_back(lines.pages[page]);
+  std::string packed;
+  // The last piece is written first, so that the one before can name it. So each is filled from its end.
+  for (size_t end = lines.pages.size(); end > 0;) {
+    size_t start = room_bytes;
+    const auto prepend = [&](std::string_view bytes) {
+      invariant(bytes.size() <= start, "packing does not double a text");
+      start -= bytes.size();
+      bytes.copy(&room[start], bytes.size());
+    };
+    while (end > 0 && start >= kSpareBytes) {
+      const size_t begin = end - std::min(end, is_packed() ? kPagesPerText : 1);
+      if (is_packed()) {
+        text.clear();
+        packed.clear();
+        for (size_t page = begin; page < end; ++page) text += page_of(lines, page);
+        pack_sized(text, options_.codec, packed);
       }
-      if (is_packed()) pack_sized(text, options_.codec, piece);
+      prepend(is_packed() ? packed : page_of(lines, begin));
+      while (end > begin) pool.give_back(lines.pages[--end]);
     }
+    prepend(bytes_of(spilled.first));
+    const std::string_view piece(&room[start], room_bytes - start);
     const uint64_t sum = checksum(piece);
     const std::scoped_lock lock(mutex_);
     if (!medium_)

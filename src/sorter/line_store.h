@@ -62,7 +62,7 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
     Path folder;
     Codec codec = Codec::kNone;
     bool bypass_cache = false;  // see base/direct_io.h
-    size_t piece_bytes = 0;     // before packing
+    size_t piece_bytes = 0;     // as stored
   };
   explicit SpillFile(Options options) : options_(std::move(options)) {}
 

@@ -14,10 +14,12 @@ constexpr uint64_t kLeastThreadBytes = 48 << 20;
 constexpr uint64_t kPackingBytes = 5 * kMaxKeyBytes;  // for the copies of a long key on its way into a block
 constexpr uint64_t kDealingBytes = Chunk::kMinBytes + (2 * kReaderMemoryBytes);
 constexpr uint64_t kSampleKeys = 8 << 10;
-constexpr uint64_t kBucketShareBytes = 512 << 10;  // of a thread's pages, where most lines spill
 constexpr uint64_t kLeastBuckets = 48;
 constexpr size_t kMostBuckets = 2048;  // of one pass. Their search tree and their ends stay in the cache
 constexpr uint64_t kDirectBuffersBytes = 16 * DirectWriter::kBufferBytes;  // of the spill files
+
+// Of a thread's pages, where most lines spill. A piece has twice that, so about 1 MiB on disk.
+uint64_t bucket_share_bytes(bool packs_spills) { return packs_spills ? 2 << 20 : 512 << 10; }
 
 // Passes on lines with a guess of the front-coded bytes around them. A repeated key takes next to none.
 class WeighedSample {
@@ -155,7 +157,7 @@ void SampleSorter::share_memory(uint64_t bytes) {
   const uint64_t chunks = threads_ > 1 ? 2 : 1;
   // Long pieces need large buckets. If their chunks would take much of the memory, all of it is used for
   // pages in one pass, and for chunks in the other.
-  const uint64_t wanted_bytes = 4 * bytes / (thread_bytes_ / kBucketShareBytes);
+  const uint64_t wanted_bytes = 4 * bytes / (thread_bytes_ / bucket_share_bytes(packs_spills_));
   const bool has_room = chunks * wanted_bytes <= thread_bytes_ / 4;
   if (has_room) chunk_bytes_ = std::clamp(wanted_bytes, chunk_bytes_, Chunk::kMaxBytes);
   spills_all_ = !has_room && bytes > 4 * options_.memory_bytes;
@@ -182,9 +184,7 @@ Dealing SampleSorter::dealing_for(uint64_t bytes) {
   // A small input gets smaller ones, for the sake of its preview.
   const uint64_t for_cache = std::max(bytes >> 20, std::min<uint64_t>(bytes >> 18, 256));
   const uint64_t wanted =
-      std::min(for_cache, bytes > 2 * pages_bytes_
-                              ? thread_bytes / kBucketShareBytes / (packs_spills_ && spills_all_ ? 4 : 1)
-                              : most);
+      std::min(for_cache, bytes > 2 * pages_bytes_ ? thread_bytes / bucket_share_bytes(packs_spills_) : most);
   return {pool_,
           spilling(),
           pages_bytes_,

@@ -4,6 +4,7 @@
 
 #include "base/cpu.h"
 #include "base/test_folder.h"
+#include "format/fixed_record.h"
 #include "sorter/splitter_tree.h"
 #include "strings/test_keys.h"
 
@@ -27,6 +28,30 @@ TEST(SplitterTree, AgreesWithABinarySearch) {
     }
   }
   cpu_level = best_cpu_level();
+}
+
+TEST(SpillFile, PiecesAreFullAsStored) {
+  constexpr size_t kPieceBytes = 100'000;
+  std::string text;
+  for (uint64_t line = 0; line < 20'000; ++line) text += fmt::format("{:_<80}\n", checksum({}, line));
+  const TestFolder folder;
+  for (const Codec codec : {Codec::kNone, Codec::kLight}) {
+    PagePool pool(kHugePageBytes);
+    HeldLines held{.bytes = text.size()};
+    for (size_t at = 0; at < text.size(); at += PagePool::kPageBytes) held.pages.push_back(&text[at]);
+    const auto file =
+        std::make_shared<SpillFile>(SpillFile::Options{folder.path(), codec, false, kPieceBytes});
+    SpilledLines spilled;
+    file->add(std::move(held), pool, spilled);
+    file->finish();
+
+    std::string room;
+    ByteReader first(file->read(spilled.first, room));
+    EXPECT_GE(take_record<SpilledLines::Link>(first).bytes, kPieceBytes);
+    std::string read(text.size(), '\0');
+    StoredLineReader({.spilled = {spilled}}, nullptr).read(read.data(), read.size());
+    EXPECT_TRUE(read == text);
+  }
 }
 
 class SampleSorterTest : public testing::Test {
