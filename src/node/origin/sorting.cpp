@@ -173,20 +173,19 @@ void add_earlier_stages(NodeContext& node, uint64_t job, const pb::SortSplits& c
 }
 
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
-                 InputPieces pieces, uint64_t expected_bytes, const Vouch& vouch,
-                 const Listing* files = nullptr, const KeptHashes* kept = nullptr,
-                 const std::function<InputPieces()>& read_again = {}) {
+                 InputPieces pieces, Stage& stage, const Vouch& vouch, const Listing* files = nullptr,
+                 const KeptHashes* kept = nullptr, const std::function<InputPieces()>& read_again = {}) {
   pb::SourceMetadata metadata;
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading = reading_for_sort(node.limits, command, summary);
   SourceDigester digester(node, command, pieces, reading);
   const uint64_t free_bytes = usable_memory_bytes();
-  const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
+  const ReadAheadOptions ahead = read_ahead_for(node.limits, stage.expected_bytes(), free_bytes);
   const bool is_small = task.is_beside || is_small_sort(node.limits, command);
   SortMemory::Token memory = is_small ? node.sort_memory.take_any([&] { task.check(); }).token
                                       : node.sort_memory.take([&] { task.check(); });
   if (!is_small) trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
-  SortTerms terms{.expected_bytes = expected_bytes,
+  SortTerms terms{.expected_bytes = stage.expected_bytes(),
                   .memory_bytes = is_small ? node.limits.beside_sort_bytes : node.limits.sort_bytes,
                   .threads = is_small ? 1 : node.limits.threads};
   pieces = read_ahead(std::move(pieces), ahead);
@@ -217,10 +216,11 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     node.kept_hashes.hold(job, std::move(all));
   };
   const uint64_t file_bytes =
-      files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : expected_bytes;
-  const InputSizes sizes{expected_bytes, file_bytes, terms.memory_bytes};
-  if (!sieve && !is_small && !task.has_long_keys && should_pack(command, sizes, input)) {
-    return keep_hashes(sort_and_pack(node, name, task, input, sizes, [&](const Totals& totals) {
+      files != nullptr ? files->bytes() / std::max<uint64_t>(files->files(), 1) : terms.expected_bytes;
+  const auto sizes = [&] { return InputSizes{stage.expected_bytes(), file_bytes, terms.memory_bytes}; };
+  if (!sieve && !is_small && !task.has_long_keys && should_pack(command, sizes(), input)) {
+    stage.note_expansion(input.expansion());
+    return keep_hashes(sort_and_pack(node, name, task, input, sizes(), [&](const Totals& totals) {
       vouch(totals, metadata);
       describe(totals);
       return metadata;
@@ -282,7 +282,7 @@ void sort_files(NodeContext& node, uint64_t job, pb::SortSplits command, const T
       check_tmpfs_contents(node, job, command, task);
     };
     const auto read = [&] { return stoppable(stage.pieces(files, given.numbers, given.count), task); };
-    sort_pieces(node, job, command, task, read(), stage.expected_bytes(), vouch, &files, kept, read);
+    sort_pieces(node, job, command, task, read(), stage, vouch, &files, kept, read);
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
     const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
@@ -318,7 +318,7 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                       .is_chunk = true};
   };
   try {
-    sort_pieces(node, job, command, task, pieces, stage.expected_bytes(),
+    sort_pieces(node, job, command, task, pieces, stage,
                 [&](const Totals& totals, pb::SourceMetadata& metadata) {
                   *metadata.mutable_splits() = stage.splits();
                   const uint64_t digest =

@@ -11,12 +11,13 @@ Stage::Stage(const pb::SortSplits& command, const Task& task, uint64_t all_bytes
       split_bytes_(static_cast<double>(all_bytes) / static_cast<double>(splits_.size())),
       threads_(threads) {}
 
-size_t Stage::affordable_count() const {
+size_t Stage::affordable_count(double read_ms_per_split) const {
   constexpr double kStageMs = 60'000;
   constexpr double kSortMsPerByte = 3e-6;
-  const double split_ms = 1e-3 + read_ms_per_split_ + (kSortMsPerByte * split_bytes_ / threads_);
+  const double split_ms = 1e-3 + read_ms_per_split + (kSortMsPerByte * expansion_ * split_bytes_ / threads_);
   const auto count = static_cast<size_t>(kStageMs / split_ms);
-  return count >= splits_.size() ? splits_.size() : std::max(count_, count / step_ * step_);
+  return count >= splits_.size() ? splits_.size()
+                                 : std::max(std::min(step_, splits_.size()), count / step_ * step_);
 }
 
 void Stage::note_pace() {
@@ -29,7 +30,7 @@ void Stage::note_pace() {
 
 bool Stage::take_step() {
   if (count_ == splits_.size() || task_.has_sequel) return false;
-  task_.has_sequel = affordable_count() == count_;
+  task_.has_sequel = affordable_count(read_ms_per_split_) <= count_;
   if (!task_.has_sequel) count_ = std::min(count_ + step_, splits_.size());
   return !task_.has_sequel;
 }
@@ -44,7 +45,7 @@ pb::IdSet Stage::splits() const {
 }
 
 uint64_t Stage::expected_bytes() const {
-  return static_cast<uint64_t>(split_bytes_ * static_cast<double>(affordable_count()));
+  return static_cast<uint64_t>(split_bytes_ * static_cast<double>(affordable_count(0)));
 }
 
 InputPieces Stage::pieces(const Listing& files, std::vector<uint32_t> shares, uint32_t of) {

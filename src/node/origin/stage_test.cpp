@@ -44,5 +44,18 @@ TEST(Stage, ReadsExactlyTheSplitsThatItNamesAndFewerTheLargerTheyAre) {
   }
 }
 
+TEST(Stage, CountsTheTextOfCompressedInput) {
+  pb::SortSplits command;
+  *command.mutable_splits() = to_id_set({0, 1, 2, 3});
+  command.set_stage_splits(1);
+  Task task(1, 1);
+  Stage stage(command, task, 4'000'000'000, 1);
+  EXPECT_EQ(stage.expected_bytes(), 4'000'000'000);
+  stage.note_expansion(12);
+  EXPECT_EQ(stage.expected_bytes(), 1'000'000'000);
+  EXPECT_TRUE(stage.has_split(0));
+  EXPECT_FALSE(stage.has_split(1));
+}
+
 }  // namespace
 }  // namespace prefixsort
