@@ -3,15 +3,19 @@
 import argparse
 import contextlib
 import json
+import math
 import os
+import re
+import signal
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from bench.rig.answers import Totals, add_up, check_parts, summarize
 from bench.rig.product import TABLE, Product, ProductOptions, start_product
-from bench.rig.shell import BUILD, BenchError, Command, run
+from bench.rig.shell import BUILD, BenchError, Command, background, run, wait_until
 from bench.rig.traffic import cpu_seconds
 from bench.rig.workload import Workload
 
@@ -39,6 +43,27 @@ def disk_bytes(product: Product) -> int:
     return 512 * sum(blocks.values())
 
 
+@contextlib.contextmanager
+def tracing_reads(pid: int, log: Path) -> Iterator[None]:
+    """Prints the mean read of the files that have no name, which are the sort's spills."""
+    with background(["strace", "-fy", "-s0", "-epread64", f"-p{pid}"], log):
+        yield
+    sizes = [int(size) for size in re.findall(r"\(deleted\).* = (\d+)$", log.read_text(), re.MULTILINE)]
+    print(f"  {sum(sizes) / 1e9:.2f} GB of spills, {sum(sizes) / max(len(sizes), 1) / 2**20:.2f} MiB a read")
+
+
+def restart(product: Product, node: int) -> float:
+    """Returns the CPU seconds of the process that it killed."""
+    pid = product.pids[node]
+    used = cpu_seconds([pid])
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not Path(f"/proc/{pid}/exe").exists(), "the node to end")
+    time.sleep(1)  # its other threads may still hold the folder's lock
+    run(product.command("cluster", "up", "--dir", product.work))
+    wait_until(product.is_ready, "the node to start")
+    return used
+
+
 def measure(options: argparse.Namespace, times: int, work: Path) -> None:
     totals = generate(options, work / "keys" / "n1", times * options.memory_mib << 20)
     choices = ProductOptions(NODES, f"{options.memory_mib}M", "never", "bytes")
@@ -47,11 +72,17 @@ def measure(options: argparse.Namespace, times: int, work: Path) -> None:
         report = product.work / "report.json"
         job: Command = ["submit", TABLE, "--local", work / "keys/{node}/*", "--nodes=n1", "--mirror=never"]
         began, cpu, peak = time.monotonic(), cpu_seconds(product.pids), 0
-        with ThreadPoolExecutor() as pool:
+        restart_at, stages = began + options.restart_after, set[Path]()
+        tracing = tracing_reads(product.pids[1], work / "reads")
+        with tracing if options.trace_reads else contextlib.nullcontext(), ThreadPoolExecutor() as pool:
             submit = pool.submit(run, product.command(*job, "--report", report))
             while not wait([submit], times / 100).done:
                 peak = max(peak, disk_bytes(product))
-            submit.result()
+                if saved := set(product.work.glob("n1/data/*/source-*")) - stages:
+                    stages |= saved
+                    print(f"  stage {len(stages)} saved at {time.monotonic() - began:.0f} s", flush=True)
+                if time.monotonic() > restart_at:
+                    cpu, restart_at = cpu - restart(product, 1), math.inf
         seconds, cpu = time.monotonic() - began, cpu_seconds(product.pids) - cpu
         reported = json.loads(report.read_text())["distinguishing_prefix_sum"]
         if check_parts(product.part_readers(), totals, NODES) != reported:
@@ -67,6 +98,8 @@ def main() -> None:
     parser.add_argument("--binary", type=lambda path: Path(path).resolve(), default=BUILD / "prefixsort")
     parser.add_argument("--kind", default="captures", help="of `prefixsort gen`")
     parser.add_argument("--memory-mib", type=int, default=64)
+    parser.add_argument("--trace-reads", action="store_true", help="with strace, which slows the job")
+    parser.add_argument("--restart-after", type=float, default=math.inf, help="seconds; kills the origin")
     parser.add_argument("times", type=int, nargs="*", default=[4, 16, 128])
     options = parser.parse_args()
     for times in options.times:

@@ -14,7 +14,7 @@ import signal
 import statistics
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -84,18 +84,30 @@ class Archive:
         cpu, written = counters(self.product)[1] - before[1], io_bytes(self.product, "write_bytes") - written
         print(f"  a GB, with compaction: {cpu * 1e9 / added:.1f} s of CPU, {written / added:.2f} GB written")
 
+    def add_line(self) -> list[float]:
+        self.keys.mkdir()
+        (self.keys / "line").write_bytes(random.choice(self.lines).replace(b" 202", b" 203", 1) + b"\n")
+        self.given += summarize([["cat", self.keys / "line"]])
+        return run_job(self.product, "merge", self.keys)
+
+    def time_uncached(self, what: str, merge: Callable[[], list[float]]) -> None:
+        await_quiet(self.product)
+        for path in self.product.work.glob("n*/data/*/*"):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        before = io_bytes(self.product, "read_bytes")
+        costs = merge()
+        megabytes = (io_bytes(self.product, "read_bytes") - before) / 1e6
+        print_medians(f"{what} uncached, {megabytes:.1f} MB from the disk", [costs])
+
     def time_nights(self) -> None:
-        runs = []
-        for _ in range(5):
-            self.keys.mkdir()
-            (self.keys / "line").write_bytes(random.choice(self.lines).replace(b" 202", b" 203", 1) + b"\n")
-            self.given += summarize([["cat", self.keys / "line"]])
-            runs.append(run_job(self.product, "merge", self.keys))
-        print_medians("one line", runs)
+        print_medians("one line", [self.add_line() for _ in range(5)])
+        self.time_uncached("one line", self.add_line)
         had, written = add_up(self.given), io_bytes(self.product, "write_bytes")
         runs = [self.add_day(had.bytes * 3 // 1000) for _ in range(3)]
         megabytes = (io_bytes(self.product, "write_bytes") - written) / 3e6
         print_medians(f"0.3%, {megabytes:.0f} MB written", runs, (add_up(self.given).keys - had.keys) // 3)
+        self.time_uncached("0.3%", lambda: self.add_day(had.bytes * 3 // 1000))
         await_quiet(self.product)
 
     def measure_at_rest(self) -> None:
