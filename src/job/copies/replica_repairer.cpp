@@ -43,11 +43,30 @@ Assessment ReplicaRepairer::assess(size_t item) {
   return assess_copies(world_, subject_.holders(item));
 }
 
+// Leaves out the segments of earlier jobs that have just the two copies they should. After a small merge that
+// is nearly all, and they are looked up again only when the nodes or those jobs' files change.
+const std::vector<uint32_t>& ReplicaRepairer::items_to_judge() {
+  Versions now(world_.version, 0);
+  for (const auto& [job, held] : subject_.files) now.second += held == &files_ ? 0 : held->version;
+  if (std::exchange(listed_, now) == now) return items_to_judge_;
+  const auto is_settled = [&](uint32_t item) {
+    if (std::get<0>(subject_.key(item)) == subject_.record.id()) return false;
+    const std::vector<NodeId>& holders = subject_.holders(item);
+    return holders.size() == 2 && machines_keeping(world_, holders) == 2 &&
+           world_.copy_sets.apart(holders[0], holders[1]);
+  };
+  items_to_judge_.clear();
+  for (uint32_t item = 0; item < items(); ++item) {
+    if (!is_settled(item)) items_to_judge_.push_back(item);
+  }
+  return items_to_judge_;
+}
+
 const ReplicaRepairer::Health& ReplicaRepairer::health() {
   const Versions now(world_.version, subject_.files_version());
   if (std::exchange(judged_, now) == now) return health_;
-  health_ = {};
-  for (size_t item = 0; item < items(); ++item) {
+  health_ = {.mirrored = items() - items_to_judge().size()};
+  for (const size_t item : items_to_judge()) {
     const Assessment state = assess(item);
     const Safety safety = state.safety;
     const bool is_empty = safety == Safety::kMirrored && state.node == kNoNode;
@@ -160,7 +179,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
   if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
     scanned_ = now;
     queues_.clear();
-    for (size_t item = 0; item < items(); ++item) enqueue(item);
+    for (const size_t item : items_to_judge()) enqueue(item);
     if (subject_.is_table()) files_.changed_ranges = std::vector<uint32_t>();
   }
   // An upload's job follows its ranges itself.
@@ -264,7 +283,7 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& i
   boost::unordered_flat_set<FileKey> wanted;  // of its own job
   std::map<uint64_t, Safety> unmirrored;      // by attempt
   checks_.drop_waiting();
-  for (size_t item = 0; item < items(); ++item) {
+  for (const size_t item : items_to_judge()) {
     const Assessment state = assess(item);
     if (state.safety == Safety::kMirrored && state.node == kNoNode) continue;
     const pb::FileName name = subject_.file(item);

@@ -56,6 +56,7 @@ class ReplicaRepairer {
   bool mirrored() { return health().mirrored == items(); }
 
  private:
+  const std::vector<uint32_t>& items_to_judge();
   std::vector<NodeCommand> advance_repairs(RepairLevel effort);
   std::vector<NodeCommand> start_work();
   bool are_checked(const pb::FileName& name, const std::vector<NodeId>& holders);
@@ -98,6 +99,8 @@ class ReplicaRepairer {
   Versions swept_;
   bool spared_in_transit_ = false;
   Versions judged_;
+  Versions listed_;  // with the files of earlier jobs only
+  std::vector<uint32_t> items_to_judge_;
   Health health_;
 };
 
