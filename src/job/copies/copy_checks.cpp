@@ -12,15 +12,24 @@ constexpr int64_t kPauseMs = 1000;
 }  // namespace
 
 bool CopyChecks::require(NodeId node, const FileKey& file) {
-  const Copy copy(node, file);
-  const auto passed = passed_.find(copy);
-  if (passed != passed_.end() && passed->second >= world_.nodes[node].admitted_version) return true;
-  if (due_.insert(copy).second) queues_[node].waiting.push_back(copy.second);
+  Copy& copy = copies_[node][file];
+  if (copy.passed_version != 0 && copy.passed_version >= world_.nodes[node].admitted_version) return true;
+  if (copy.is_due) return false;
+  copy.is_due = true;
+  ++due_;
+  queues_[node].waiting.push_back(file);
   return false;
 }
 
+void CopyChecks::end_check(NodeId node, const FileKey& file, uint64_t passed_version) {
+  Copy& copy = copies_[node][file];
+  due_ -= copy.is_due ? 1 : 0;
+  copy.is_due = false;
+  if (passed_version != 0) copy.passed_version = passed_version;
+}
+
 void CopyChecks::note_sound(NodeId node, const pb::FileName& name, uint64_t world_version) {
-  passed_[{node, to_key(name)}] = world_version;
+  copies_[node][to_key(name)].passed_version = world_version;
 }
 
 void CopyChecks::start(std::vector<NodeCommand>& commands, Counter counter) {
@@ -33,10 +42,7 @@ void CopyChecks::start(std::vector<NodeCommand>& commands, Counter counter) {
     const auto settle = [this, node, files, began = world_.version](const Outcome& outcome) {
       queues_[node].is_busy = false;
       news_ms_ = news_ms_.value_or(world_.now_ms);
-      for (const FileKey& file : files) {
-        due_.erase({node, file});
-        if (!outcome.error) passed_[{node, file}] = began;
-      }
+      for (const FileKey& file : files) end_check(node, file, outcome.error ? 0 : began);
       // Those that are still listed will be required again.
       if (outcome.error && outcome.error->fault() != Fault::kCorrupt)
         queues_[node].rest_until_ms = world_.now_ms + kPauseMs;
@@ -58,7 +64,7 @@ void CopyChecks::start(std::vector<NodeCommand>& commands, Counter counter) {
 }
 
 bool CopyChecks::take_news() {
-  if (!news_ms_ || (!due_.empty() && world_.now_ms - *news_ms_ < kPauseMs)) return false;
+  if (!news_ms_ || (due_ > 0 && world_.now_ms - *news_ms_ < kPauseMs)) return false;
   news_ms_.reset();
   return true;
 }
@@ -69,7 +75,7 @@ bool CopyChecks::are_running() const {
 
 void CopyChecks::drop_waiting() {
   for (auto& [node, queue] : queues_) {
-    for (const FileKey& file : std::exchange(queue.waiting, {})) due_.erase({node, file});
+    for (const FileKey& file : std::exchange(queue.waiting, {})) end_check(node, file, 0);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <map>
 
@@ -27,27 +26,30 @@ class CopyChecks {
   // Whether the owner should ask again: all checks have ended, or some did a while ago.
   bool take_news();
 
-  bool are_due() const { return !due_.empty() || news_ms_.has_value(); }
+  bool are_due() const { return due_ > 0 || news_ms_.has_value(); }
   bool are_running() const;
   void drop_waiting();
   // Once none is due. It frees the tables too.
-  void forget() {
-    passed_ = decltype(passed_)();
-    due_ = decltype(due_)();
-  }
+  void forget() { copies_ = decltype(copies_)(); }
 
  private:
-  using Copy = std::pair<NodeId, FileKey>;
+  struct Copy {
+    uint64_t passed_version : 63 = 0;  // of the world, when the reading began; 0 if it has not passed
+    bool is_due : 1 = false;           // its check is waiting or running
+  };
   struct Queue {
     std::deque<FileKey> waiting;
     bool is_busy = false;
     int64_t rest_until_ms = 0;
   };
 
+  void end_check(NodeId node, const FileKey& file, uint64_t passed_version);
+
   const World& world_;
   bool by_age_;
-  boost::unordered_flat_map<Copy, uint64_t> passed_;  // with the world's version when the reading began
-  boost::unordered_flat_set<Copy> due_;               // waiting or running
+  // A merge asks for every copy of its table. One node's fit the processor's cache.
+  boost::unordered_flat_map<NodeId, boost::unordered_flat_map<FileKey, Copy>> copies_;
+  size_t due_ = 0;
   std::map<NodeId, Queue> queues_;
   std::optional<int64_t> news_ms_;  // when the first check ended that the owner has not heard of
 };

@@ -1,6 +1,7 @@
 #include "job/copies/replica_repairer.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
 namespace prefixsort {
