@@ -35,6 +35,17 @@ double bytes_per_sample_of(const Night& night) {
          std::max(1.0, static_cast<double>(night.sample.total_count()));
 }
 
+// With the range of the base that it falls in.
+void for_each_sample(const Night& night, const auto& visit) {
+  KeyList::Cursor bound(night.base.version.splitters);
+  size_t range = 0;
+  bool bounded = bound.next();
+  for (KeyList::Cursor key(night.sample); key.next();) {
+    for (; bounded && bound.entry().key <= key.entry().key; bounded = bound.next()) ++range;
+    visit(range, key.entry());
+  }
+}
+
 std::vector<Drift> measure_drift(const Night& night) {
   const StoredVersion& base = night.base.version;
   const auto& weights = night.base.plan.weights();
@@ -48,14 +59,10 @@ std::vector<Drift> measure_drift(const Night& night) {
   const double bytes_per_sample = bytes_per_sample_of(night);
 
   std::vector<Drift> ranges(base.splitters.size() + 1);
-  KeyList::Cursor bound(base.splitters);
-  size_t range = 0;
-  bool bounded = bound.next();
-  for (KeyList::Cursor key(night.sample); key.next();) {
-    for (; bounded && bound.entry().key <= key.entry().key; bounded = bound.next()) ++range;
-    ranges[range].input += bytes_per_sample * static_cast<double>(key.entry().count);
-  }
-  for (range = 0; range < ranges.size(); ++range) {
+  for_each_sample(night, [&](size_t range, const Entry& key) {
+    ranges[range].input += bytes_per_sample * static_cast<double>(key.count);
+  });
+  for (size_t range = 0; range < ranges.size(); ++range) {
     Drift& drift = ranges[range];
     drift.before = base.range(range).parts() == 0 ? 0 : bytes_per_weight * weights[static_cast<int>(range)];
     drift.added = night.extends_base ? drift.input : std::max(0.0, drift.input - drift.before);
@@ -85,15 +92,16 @@ class RangeCutter {
         sample_(night.sample),
         has_sample_(sample_.next()) {}
 
+  // For each range in turn.
   void add(size_t range, const Drift& drift) {
-    const Bounds bounds = Bounds::of_range(night_.base.version.splitters, range);
     const bool empty = night_.base.version.range(range).parts() == 0;
     const bool flooded = drift.added > std::max(drift.before, mean_bytes_);
     const bool may_split = drift.size > outsize_bytes_ || splittable_bytes_ > 0;
     const bool cut = flooded || (may_split && drift.size > kMostOverMean * mean_bytes_);
     if (cut) splittable_bytes_ -= drift.size;
     // An empty range joins the one before it. One at the start joins the one after it.
-    if (range > 0 && (cut || (!empty && has_keys_))) start_range(bounds.from);
+    if (range > 0 && (cut || (!empty && has_keys_))) start_range(bound_.entry().key);
+    const bool is_last = !bound_.next();
     has_keys_ |= !empty || cut;
     updates_ |= !empty && !flooded;
     has_base_ |= !empty;
@@ -104,7 +112,8 @@ class RangeCutter {
     const double step = drift.input / pieces;
     double passed = 0;
     double left = drift.size;
-    for (; has_sample_ && (!bounds.to || sample_.entry().key < *bounds.to); has_sample_ = sample_.next()) {
+    for (; has_sample_ && (is_last || sample_.entry().key < bound_.entry().key);
+         has_sample_ = sample_.next()) {
       const Entry& key = sample_.entry();
       if (cut && passed >= step) {
         // The shortest key that lies between two neighbouring samples.
@@ -155,6 +164,7 @@ class RangeCutter {
   double outsize_bytes_;
   double splittable_bytes_;
   double bytes_per_sample_ = bytes_per_sample_of(night_);
+  KeyList::Cursor bound_{night_.base.version.splitters};
   KeyList::Cursor sample_;
   bool has_sample_;
   pb::Plan plan_;
@@ -265,9 +275,7 @@ void leave_gaps(pb::Plan& plan, const Night& night, const pb::Layout& layout, co
     return;
   std::vector<bool> is_touched(base.items());
   is_touched[0] = night.sample.size() == 0;  // only an attempt vouches for the input
-  for (KeyList::Cursor key(night.sample); key.next();)
-    is_touched[base.splitters.count_while([&](std::string_view bound) { return bound <= key.entry().key; })] =
-        true;
+  for_each_sample(night, [&](size_t range, const Entry&) { is_touched[range] = true; });
 
   const Ids all_updates = to_ids(plan.updates());
   const auto all_weights = std::exchange(*plan.mutable_weights(), {});

@@ -29,7 +29,8 @@ Coverage::Coverage(const SourceSet& source_set, const KeyList& splitters)
   for (uint32_t range = 0; range <= splitters.size(); ++range) {
     const auto count = static_cast<size_t>(counts[range]);
     const bool listed = count <= kMostListed && count < sources_;
-    if (listed) few_[range];
+    has_few_.push_back(listed);
+    if (listed && count > 0) few_[range];
     slices_ += listed ? count : sources_;
   }
   for (size_t position = 0; position < sources_; ++position) {
@@ -49,8 +50,9 @@ float Coverage::place(uint32_t range) const {
 }
 
 pb::IdSet Coverage::sources_to_ask(uint32_t range) const {
-  const auto found = few_.find(range);
-  return found == few_.end() ? all_ : to_id_set(found->second);
+  return has_few_[range] ? to_id_set(listed(range)) : all_;
 }
+
+uint32_t Coverage::slices(uint32_t range) const { return has_few_[range] ? listed(range).size() : sources_; }
 
 }  // namespace prefixsort

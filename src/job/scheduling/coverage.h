@@ -19,7 +19,7 @@ class Coverage {
   // Those of a range that has few. Otherwise none.
   Ids listed(uint32_t range) const { return few_.contains(range) ? few_.at(range) : Ids(); }
   // How many are asked.
-  uint32_t slices(uint32_t range) const { return few_.contains(range) ? few_.at(range).size() : sources_; }
+  uint32_t slices(uint32_t range) const;
   uint64_t slices() const { return slices_; }
   // The share of its own ranges that a source sorts before this one, for the source where that is largest.
   float place(uint32_t range) const;
@@ -27,7 +27,8 @@ class Coverage {
  private:
   pb::IdSet all_;
   size_t sources_;
-  std::map<size_t, Ids> few_;       // the sources of each range that has few
+  std::vector<bool> has_few_;       // by range
+  std::map<size_t, Ids> few_;       // the sources of those that have any
   std::map<size_t, float> places_;  // of those
   size_t ranges_;
   uint64_t slices_ = 0;
