@@ -25,6 +25,7 @@ void CopyChecks::end_check(NodeId node, const FileKey& file, uint64_t passed_ver
   Copy& copy = copies_[node][file];
   due_ -= copy.is_due ? 1 : 0;
   copy.is_due = false;
+  has_doubts_ |= passed_version != world_.version;
   if (passed_version != 0) copy.passed_version = passed_version;
 }
 

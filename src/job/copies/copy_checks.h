@@ -28,6 +28,8 @@ class CopyChecks {
 
   bool are_due() const { return due_ > 0 || news_ms_.has_value(); }
   bool are_running() const;
+  // Whether every check that was ever due has passed, with no change of nodes while it ran.
+  bool have_all_passed() const { return due_ == 0 && !has_doubts_; }
   void drop_waiting();
   // Once none is due. It frees the tables too.
   void forget() { copies_ = decltype(copies_)(); }
@@ -50,6 +52,7 @@ class CopyChecks {
   // A merge asks for every copy of its table. One node's fit the processor's cache.
   boost::unordered_flat_map<NodeId, boost::unordered_flat_map<FileKey, Copy>> copies_;
   size_t due_ = 0;
+  bool has_doubts_ = false;
   std::map<NodeId, Queue> queues_;
   std::optional<int64_t> news_ms_;  // when the first check ended that the owner has not heard of
 };

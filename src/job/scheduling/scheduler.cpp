@@ -140,6 +140,8 @@ void Scheduler::advance(const SourceSet* source_set) {
     for (uint32_t number = 0; number < ranges_.size(); ++number) review(number);
   }
   if (checks_.take_news()) {
+    // A range whose holders have changed meanwhile is reviewed in any case.
+    if (checks_.have_all_passed()) unchecked_.clear();
     for (const uint32_t number : std::exchange(unchecked_, {})) check_base(number);
   }
   recover(source_set != nullptr);
