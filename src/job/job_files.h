@@ -19,8 +19,8 @@ struct JobFiles {
     Ids covers;
   };
   struct Attempt {
+    std::vector<NodeId> copies;  // first, so that a look-up finds it in the cache line of its key
     pb::SegmentMetadata metadata;
-    std::vector<NodeId> copies;
     std::vector<RecoveryFile> recovery_files;
   };
 
