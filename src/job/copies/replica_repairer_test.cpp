@@ -119,6 +119,28 @@ TEST_F(ReplicaRepairerTest, ARunThatComesBackRestoresItsRange) {
   EXPECT_LE(after_a_minute(), Safety::kSpread);
 }
 
+TEST_F(ReplicaRepairerTest, ALaterVersionFollowsTheCopiesOfASegmentThatItShares) {
+  const NodeId partner = world_.copy_sets.partners(kOwner).front();
+  index_.add(partner, segment_);
+  StoredVersion version{.files = {{kJob, &index_.of_job(kJob)}}};
+  version.record.set_id(kJob + 1);
+  version.record.mutable_spec();
+  const auto lines = std::make_shared<pb::Manifest>(*repairer_->subject().manifest.layers().front().lines);
+  lines->mutable_ranges(0)->set_job(kJob);
+  version.manifest.add({kJob, lines});
+  repairer_.emplace(version, world_, index_.of_job(kJob + 1));
+  EXPECT_TRUE(repairer_->mirrored());
+
+  index_.remove(partner, segment_.name());
+  EXPECT_EQ(repairer_->health().at_risk, 1);
+  EXPECT_EQ(after_a_minute(), Safety::kMirrored);
+  EXPECT_TRUE(repairer_->mirrored());
+
+  lose(kOwner);
+  EXPECT_EQ(repairer_->health().at_risk, 1);
+  EXPECT_EQ(after_a_minute(), Safety::kMirrored);
+}
+
 TEST_F(ReplicaRepairerTest, AnOwnerWithNoRoomForARecoveryFileSendsTheSegment) {
   full_ = kOwner;
   lose(3);
