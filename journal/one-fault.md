@@ -121,3 +121,13 @@ A trace of the leader's calls showed seven rounds that need every node. Each beg
 | The last count; counting again, after a race | 1.7; 1.8 |
 
 That is 13 of the 17 s, and 1.25 needs three rounds fewer. Reading could begin during the second listing, and the two counts come after the verdict, so only the report need wait for them. Neither was built.
+
+**That cost does not depend on the job's size.** With only 28 MB, three jobs took 1.4 to 1.6 s with no fault, and 14.5, 16.6 and 18.5 s with the pauses, at a load of over 100.
+So pauses add 13 to 17 s even to a job with hardly any bytes, and 1.25 cannot hold for one that takes under about 50 s. Each gain in the exchange makes the ratio worse.
+Leaving out both counts would take 3.5 s off the best run above, and still give 1.28.
+
+## What 1.15 leaves for one fault
+
+With the other slices kept, a lost node makes 414 MB of 368, which is 1.125 if time follows bytes. In a job of 56 s, 1.15 then leaves 1.4 s for all else.
+A killed follower is noticed at once, and fits. Silence or a lease takes 3 to 4 s, which gives 1.18 to 1.20, and 1.18 was measured.
+To fit, a node would have to be given up in under 1.4 s, and then every pause of 2 s would set off that repeated work.

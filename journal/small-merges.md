@@ -37,3 +37,41 @@ since its node has the lines, and ids could be reserved ahead. Neither was built
 The leader still looks at every range for each job, at 5 to 10 µs a range. And in a large table nearly every key of a group falls into a range of its own, which needs an attempt and a delta.
 With the same table cut into 8,000 ranges by a patch, 20 writers got 38 posts a second and 1.1 s at the 99th percentile, at a load of about 200. The leader's profile was flat.
 **So 200 a second does not hold for a table of any size.** That needs one delta for all of a holder's ranges, which readers split.
+
+## Passes over all ranges
+
+A `merge` of one line cost the leader's thread 10 µs for each range of the table. Nothing was quadratic. About ten passes each looked up every range's holders, which misses the cache several times.
+
+The tables had 1 GB of URLs on 16 nodes, on a memory-backed disk, and a patch to `size_job` chose their ranges. Each run began from the same stored folders and made 40 merges.
+The machine's 32 cores had a load of 105 to 170, which inflates even CPU times.
+
+| ms of the leader's thread for a merge; each row adds to those above | 3,392 ranges, two runs | 13,412 ranges, three runs |
+|---|---|---|
+| Before (b99ac447) | 39, 43 | 149 (146-158) |
+| The repairer judges shared segments once for each change of them, not for each question | 32, 33 | 88 (88-95) |
+| Checks have one small table for each node, in place of two large ones | 32, 32 | 86 (86-88) |
+| The plan allocates nothing for an untouched range | 30, 30 | 86 (80-86) |
+| No second pass over the base once all checks have passed | 26, 28 | 71 (69-76) |
+| An attempt's holders lie beside its key | 26, 26 | 66 (65-69) |
+
+Only the first and the fourth change are clearly beyond the noise. With 200 ranges it was 15 ms before and 14 after, so **a range now costs 4 µs.**
+At 13,412 ranges the command's median went from 0.39 s (0.38-0.42) to 0.25 (0.24-0.28). With 200 it was 0.13 to 0.18 s at that load. A quiet machine was not timed.
+
+**Appends gain little.** Three runs of 12 s, with 20 writers:
+
+| | 3,392 ranges: before | After | 7,570 ranges: before | After |
+|---|---|---|---|---|
+| Posts a second | 42 (39-50) | 45 (42-49) | 32 (29-32) | 34 (33-38) |
+| ms of the leader's thread for 20 posts | 138 (127-150) | 123 (118-126) | 234 (229-245) | 174 (168-178) |
+| ms of all nodes | 1,300 | 1,290 | 1,700 | 1,580 |
+
+For 200 posts a second, a group must take 100 ms. At 7,570 ranges the mean holder alone needs 85 ms of CPU, about half of it for one delta a range. So no change to the leader alone can reach that.
+What is left in the leader is flat: no step for a touched range has more than 8% of its time.
+
+At 13,412 ranges, one run got 5 posts a second. Its profile shows the holders proving their prefixes, so it seems that the byte bound of so small a table could not pay for the plan. A night does not cut a table that finely.
+
+| Left | Why |
+|---|---|
+| Three passes over the holders: for the plan, the gaps and the new version | Each sees a later state of the files. One would need a log of their changes |
+| Every copy's status is taken, which was a third of the other threads' CPU in a merge and 15% in appends | It is how a merge or an append [finds a file that was overwritten](check-by-age.md) |
+| A check names its files one by one | Packed names would save about a tenth of the leader's time, by the profile. Not built |
