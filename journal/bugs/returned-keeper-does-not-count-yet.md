@@ -48,3 +48,5 @@ Nothing while all keepers answer. A silent one gets five more polls a second fro
 In the one failure, the leader gave up its link to the *other* required keeper just as the cut healed. That machine had been cut off in the turn before. The write that ends the record needs it, and seems to have waited on that link.
 
 The window [cannot be closed](../dead-links.md#a-relay-that-fails-once-the-link-is-back), since only the required keepers may end the record. The case `returned-keeper-does-not-count-yet` forces that order, and still fails.
+
+`leased_leader_cut_off_on_three` has since failed with the same signs, in its one run at 267f4d88. After a cut of 8.2 s, the old leader took 5 s to show as up, and was still behind then. The new leader was cut off 1.0 s later.
