@@ -96,3 +96,8 @@ Seen in the profiles, and not tried:
 
 Its queries are rewritten as the CDX server's, and the lines are worded anew, so seeks, views and takedowns come with no further code.
 A repeated line is stored once by `-u`. [A tester](checking-reads-and-appends.md) found that this let a token that may only append drop a table's older duplicates, which is now refused.
+
+## An hour on real machines
+
+[The first hour](timing-every-feature.md#an-hour-of-appends) shared one machine, reached under half the target's rate, and a post's CPU grew from 7 ms to 16-22.
+**The question for real machines:** do 200 posts a second hold for an hour when each of 16 nodes has its own disk and core?
