@@ -20,6 +20,10 @@ constexpr double kMostOverMean = 2.5;
 // The pieces of a range are rewritten. So if all ranges are too large, a night splits only so many times what
 // it adds, which is half of what holders rewrite in any case.
 constexpr double kSplitPerAddedByte = 4;
+// Pieces usually stay with the range's holders, and a table that takes appends all day is never rebalanced.
+// So while it has too few ranges for all nodes, the pieces of a small range get new owners.
+constexpr uint64_t kEnoughRangesPerNode = 2;
+constexpr double kMostDealtBytes = 16 << 20;
 
 // One range of the base tonight. Sizes are front-coded bytes, by estimate.
 struct Drift {
@@ -76,8 +80,9 @@ bool only_adds(const Night& night) { return night.extends_base && !night.source_
 
 class RangeCutter {
  public:
-  RangeCutter(const Night& night, double mean_bytes, const Drift& all)
+  RangeCutter(const Night& night, double mean_bytes, const Drift& all, uint64_t nodes)
       : night_(night),
+        deals_pieces_(only_adds(night) && night.base.version.items() < kEnoughRangesPerNode * nodes),
         mean_bytes_(mean_bytes),
         outsize_bytes_(kMostOverMean * all.size /
                        static_cast<double>(night.base.version.splitters.size() + 1)),
@@ -92,10 +97,11 @@ class RangeCutter {
     const bool may_split = drift.size > outsize_bytes_ || splittable_bytes_ > 0;
     const bool cut = flooded || (may_split && drift.size > kMostOverMean * mean_bytes_);
     if (cut) splittable_bytes_ -= drift.size;
+    const bool moves = flooded || (cut && deals_pieces_ && drift.size < kMostDealtBytes);
     // An empty range joins the one before it. One at the start joins the one after it.
     if (range > 0 && (cut || (!empty && has_keys_))) start_range(bounds.from);
     has_keys_ |= !empty || cut;
-    updates_ |= !empty && !flooded;
+    updates_ |= !empty && !moves;
     has_base_ |= !empty;
     // Nothing says in which of its pieces the prefixes are.
     if (!cut && range < night_.base_credits.size()) credit_ += night_.base_credits[range];
@@ -113,7 +119,7 @@ class RangeCutter {
         left -= size;
         start_range(key.key.substr(0, key.lcp + 1));
         has_keys_ = true;
-        updates_ = !empty && !flooded;
+        updates_ = !empty && !moves;
         has_base_ = !empty;
       }
       passed += bytes_per_sample_ * static_cast<double>(key.count);
@@ -151,6 +157,7 @@ class RangeCutter {
   }
 
   const Night& night_;
+  bool deals_pieces_;
   double mean_bytes_;  // that is wanted
   double outsize_bytes_;
   double splittable_bytes_;
@@ -315,7 +322,7 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
   bool affordable = false;
   for (double mean_bytes = total_bytes / static_cast<double>(wanted);
        !affordable && (plan.weights().empty() || mean_bytes < 4 * total_bytes); mean_bytes *= 2) {
-    RangeCutter cutter(night, mean_bytes, all);
+    RangeCutter cutter(night, mean_bytes, all, cluster.nodes);
     for (size_t range = 0; range < drifts.size(); ++range) cutter.add(range, drifts[range]);
     Cut cut = cutter.finish();
     plan = std::move(cut.plan);

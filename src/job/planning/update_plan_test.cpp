@@ -44,12 +44,13 @@ class UpdatePlanTest : public testing::Test {
     sources.input.mutable_totals()->set_bytes(sources.front_coded_bytes);
     sources.sources = {1, 2, 3, 4, 5, 6, 7, 8};
     sources.extents.assign(8, {.first = "", .last = "z", .bytes = sources.front_coded_bytes / 8});
-    const ClusterShape cluster{.nodes = 8, .memory_bytes = 1 << 30};
+    const ClusterShape cluster{.nodes = nodes, .memory_bytes = 1 << 30};
     return plan_update({base, sources, sample, extends_base, new_share, UINT64_MAX, base_credits, may_join},
                        cluster, size_job(sources, cluster))
         .plan;
   }
 
+  uint64_t nodes = 8;
   bool extends_base = false;
   uint64_t copy_bytes = 0;
   uint64_t base_bytes = 0;
@@ -186,6 +187,22 @@ TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {
   const pb::Plan split = plan().value_or(pb::Plan());
   EXPECT_GT(split.weights_size(), kRanges + 2);
   EXPECT_EQ(to_ids(split.updates()).size(), split.weights_size());
+}
+
+TEST_F(UpdatePlanTest, AMergeSpreadsATableWithTooFewRangesForTheNodes) {
+  extends_base = true;
+  base_credits.assign(kRanges, kRangeBytes);
+  nodes = 20;
+  held[5] = 10 * kSamples;
+  std::ranges::fill(samples, 0);
+  samples[5] = 10;
+  const pb::Plan split = plan(1).value_or(pb::Plan());
+  EXPECT_GT(split.weights_size(), kRanges);
+  EXPECT_EQ(to_ids(split.updates()).size(), split.weights_size());
+  nodes = 40;
+  const pb::Plan spread = plan(1).value_or(pb::Plan());
+  EXPECT_GT(spread.weights_size(), kRanges);
+  EXPECT_EQ(to_ids(spread.updates()).size(), kRanges - 1);
 }
 
 TEST_F(UpdatePlanTest, AFloodedRangeIsCutUpAndSortedAnew) {
