@@ -26,8 +26,9 @@ class SegmentSeeker {
     bool is_own;  // the key at that ordinal
   };
   Shares shares_at(uint64_t ordinal);
-  // `kept` is the key's place among those that are kept of the parent.
-  Ordinals own_ordinals_of(std::string_view key, Ordinals kept);
+  // Turns a key's place in the base into its place here. Without the key it reads no block, and gives all
+  // that may lie between the key's neighbours in the base.
+  Ordinals lift(Ordinals in_base, std::optional<std::string_view> key);
 
   bool removes_keys_;
   std::unique_ptr<LayerSeeker> own_;
