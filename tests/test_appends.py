@@ -2,6 +2,7 @@
 
 import gzip
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import pytest
 from cluster_fixture import wait_until
@@ -54,6 +55,15 @@ def test_posts_that_wait_together_are_each_added_once_and_seen_at_once(shared_cl
     assert shared_cluster.run("cat", table).stdout == b"".join(b"%03d\n" % number for number in range(80))
     assert kept(shared_cluster, table)[0] < 80
     assert table.encode() not in shared_cluster.run("job", "list").stdout
+
+
+def test_a_table_of_small_posts_is_split_in_time(shared_cluster, table):
+    dice, api, lines = Random(1), Api(shared_cluster), []
+    for _ in range(130):
+        lines += [b"%0100x\n" % dice.getrandbits(400) for _ in range(100)]
+        api.call("POST", f"/v1/tables/{table}/append", b"".join(lines[-100:]))
+    assert len(shared_cluster.json("ls", table, "--json")["parts"]) > 1
+    assert shared_cluster.run("cat", table).stdout == b"".join(sorted(lines))
 
 
 def test_a_post_that_is_damaged_near_its_end_adds_nothing(shared_cluster, table):

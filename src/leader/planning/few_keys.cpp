@@ -20,8 +20,12 @@ bool FewKeys::suit(const RunningJob& job, const SourceSet& source_set, uint64_t 
   if (!job.base || !job.extends_base() || job.has_removals() || keeps_hashes_for(job.record) != 0)
     return false;
   const pb::Totals& input = source_set.input.totals();
-  return input.keys() <= job.base->version.items() && input.bytes() <= job.memory_bytes / 256 &&
-         price_bytes(source_set) <= free_bytes / 4;
+  // Posts give too few samples to split a range by, however large it has grown.
+  constexpr uint64_t kVersionsPerLook = 64;
+  constexpr uint64_t kMostKeysToLookAt = 8192;
+  const bool may_split = job.record.is_append() && job.base->version.record.version() % kVersionsPerLook == 0;
+  return input.keys() <= std::max<uint64_t>(job.base->version.items(), may_split ? kMostKeysToLookAt : 0) &&
+         input.bytes() <= job.memory_bytes / 256 && price_bytes(source_set) <= free_bytes / 4;
 }
 
 FewKeys::FewKeys(RunningJob& job, const SourceSet& source_set) : job_(job) {

@@ -5,7 +5,7 @@
 namespace prefixsort {
 
 // A merge with fewer keys than its base has ranges leaves many of those alone. To find out which, the leader
-// fetches all of the keys in place of a sample.
+// fetches all of the keys in place of a sample. Now and then it does so for a larger append too.
 class FewKeys {
  public:
   // Whether the job is such a merge, and its plan can spare the price of the keys out of `free_bytes`.
