@@ -80,6 +80,7 @@ size_t deltas_to_merge(Layers stack, bool at_any_size) {
 
 std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
   constexpr size_t kUsualLayers = 5;
+  constexpr uint64_t kOutgrownTimes = 3;
   std::set<FileKey> covered;  // a stack that ends there is the start of another
   for (const Layers stack : stacks) {
     for (const LayerFigures& layer : stack.first(stack.size() - 1)) covered.insert(layer.key);
@@ -93,9 +94,11 @@ std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
     // As high up as it can be, since that takes the most changes in.
     const size_t ripe = first_ripe(stack);
     size_t end = ripe;
-    while (end < stack.size() &&
-           std::ranges::none_of(stacks, [&](Layers other) { return holds_up(other, stack.first(end + 1)); }))
-      ++end;
+    // A job's version is kept through any number of appends, so it counts only until they have outgrown it.
+    const auto is_in_the_way = [&](Layers other) {
+      return kOutgrownTimes * other.back().keys > stack.back().keys && holds_up(other, stack.first(end + 1));
+    };
+    while (end < stack.size() && std::ranges::none_of(stacks, is_in_the_way)) ++end;
     const size_t flattened = end > ripe ? end : 0;
     if (flattened > 0) add({stack[end - 1].key, true, first_ripe(stack, 2) < end});
     for (const Tier& tier : tiers_of(stack, false)) {

@@ -122,6 +122,16 @@ TEST(Compaction, ABaseStaysWhileAnyVersionReadsIt) {
   EXPECT_EQ(range.stack(2).size(), 1);
 }
 
+TEST(Compaction, AKeptVersionThatAppendsHaveOutgrownHoldsNothingUp) {
+  CompactedRange range(10'000);
+  for (uint64_t commit = 0; commit < 3000; ++commit) {
+    range.kept = {0, range.add(commit, 1000)};
+    range.compact();
+    ASSERT_LE(range.stack(commit + 1).size(), 8);
+    ASSERT_LE(range.stored_keys(), range.keys(commit + 1) * 4 / 3);
+  }
+}
+
 TEST(Compaction, ThePiecesOfASplitRangeDoNotWaitForEachOther) {
   CompactedRange range(10'000);
   range.kept = {range.add(0, 0, 500), range.add(0, 9000, 9500)};
