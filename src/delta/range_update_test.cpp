@@ -1,7 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <fstream>
-
 #include "delta/base_matcher.h"
 #include "delta/merge_deltas.h"
 #include "delta/range_update.h"
@@ -299,22 +297,6 @@ TEST(SegmentSeeker, PlacesEveryKeyWhetherItIsHeldOrNot) {
       if (random() % 16 == 0) seeker.ordinals_of(std::to_string(random() % all.size()));
     }
   }
-}
-
-TEST(SegmentSeeker, ANewCaptureNeedsNoBlockOfTheEarlierDeltas) {
-  KeyCounts keys{{"a 1", 1}, {"b 1", 1}};
-  Nights nights(keys);
-  for (const char* key : {"a 2 unread", "a 3"}) {
-    keys[key] = 1;
-    nights.store_as_delta(keys, {}, true);
-  }
-  std::string damaged = read_file(nights.path(1));
-  damaged.at(damaged.rfind("unread")) ^= 1;
-  std::ofstream(nights.path(1)) << damaged;
-  const Segment segment = nights.current();
-  SegmentSeeker seeker(segment);
-  EXPECT_EQ(seeker.ordinals_of("a 4").begin, 3);
-  EXPECT_THROW(seeker.ordinals_of("a 2"), Error);
 }
 
 TEST(SegmentCursor, KeepsItsDeltasAfterASeekHasFailed) {

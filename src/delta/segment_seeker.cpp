@@ -11,36 +11,27 @@ SegmentSeeker::SegmentSeeker(const Segment& segment)
   if (segment.parent() != nullptr) parent_ = std::make_unique<SegmentSeeker>(*segment.parent());
 }
 
-// Deltas seldom add anything between a key's neighbours in the base. If they do, it is often earlier captures
-// of its URL, which every delta may have. Then the last of them is enough to place it.
 Ordinals SegmentSeeker::ordinals_of(std::string_view key) {
-  SegmentSeeker* base = this;
-  while (base->parent_) base = base->parent_.get();
-  const Ordinals in_base = base->own_->ordinals_of(key);
-  if (in_base.begin == in_base.end) {
-    const Ordinals gap = lift(in_base, std::nullopt);
-    if (gap.begin == gap.end || key_at(gap.end - 1) < key) return {gap.end, gap.end};
-  }
-  return lift(in_base, key);
-}
-
-Ordinals SegmentSeeker::lift(Ordinals in_base, std::optional<std::string_view> key) {
-  if (!parent_) return in_base;
+  if (!parent_) return own_->ordinals_of(key);
   const auto kept_below = [&](uint64_t ordinal) {
     if (!removes_keys_) return ordinal;
     edits_.seek(&EditSums::parent_ordinal, ordinal);
     return (edits_.is_past_end() ? ordinal : std::min(ordinal, edits_.removed_from())) -
            edits_.before().removed;
   };
-  const auto added_below = [&](uint64_t kept_ordinal) {
-    edits_.seek(&EditSums::kept_ordinal, kept_ordinal);
-    return edits_.before().added;
-  };
-  const Ordinals below = parent_->lift(in_base, key);
+  const Ordinals below = parent_->ordinals_of(key);
   const Ordinals kept{kept_below(below.begin), kept_below(below.end)};
-  Ordinals own{kept.begin == 0 ? 0 : added_below(kept.begin - 1), added_below(kept.end)};
-  if (key && own.begin != own.end) own = own_->ordinals_of(*key);
+  const Ordinals own = own_ordinals_of(key, kept);
   return {own.begin + kept.begin, own.end + kept.end};
+}
+
+// A delta seldom adds anything between the key's neighbours in its parent, and then the edits alone tell how
+// many of its keys come first.
+Ordinals SegmentSeeker::own_ordinals_of(std::string_view key, Ordinals kept) {
+  if (kept.begin == 0) return own_->ordinals_of(key);
+  edits_.seek(&EditSums::kept_ordinal, kept.begin - 1);
+  if (!edits_.is_past_end() && edits_.after().kept <= kept.end) return own_->ordinals_of(key);
+  return {edits_.before().added, edits_.before().added};
 }
 
 SegmentSeeker::Shares SegmentSeeker::shares_at(uint64_t ordinal) {

@@ -26,9 +26,8 @@ class SegmentSeeker {
     bool is_own;  // the key at that ordinal
   };
   Shares shares_at(uint64_t ordinal);
-  // Turns a key's place in the base into its place here. Without the key it reads no block, and gives all
-  // that may lie between the key's neighbours in the base.
-  Ordinals lift(Ordinals in_base, std::optional<std::string_view> key);
+  // `kept` is the key's place among those that are kept of the parent.
+  Ordinals own_ordinals_of(std::string_view key, Ordinals kept);
 
   bool removes_keys_;
   std::unique_ptr<LayerSeeker> own_;
