@@ -83,6 +83,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [owners-passes](owners-passes.md) | Slices stay packed while they merge, and a segment's digest comes from its proof |
 | [taking-over-fields](taking-over-fields.md) | An owner looks up only the fields that a longer LCP cuts |
 | [cache-misses](cache-misses.md) | Fetch the fields of a merge ahead, and give recovery files large blocks |
+| [origins-passes](origins-passes.md) | Plain loads in place of gathers, and words that are asked for early |
 | [check-by-age](check-by-age.md) | The scrubber's pace, and why a merge may skip its base |
 | [checking-the-new-form](checking-the-new-form.md) | The promises under faults, on files with models and packed tails |
 
