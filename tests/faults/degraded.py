@@ -25,8 +25,10 @@ def no_rebuilds(bed: Testbed) -> Iterator[None]:
     """A node with a file in place of its scratch folder can start no new file."""
     folders = [node.disk.folder / "scratch" for node in bed.nodes]
     for folder in folders:
-        shutil.rmtree(folder)
-        folder.touch()
+        # Its node runs on, and may add a file or make the folder again between the two steps.
+        while not folder.is_file():
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.touch()
     yield
     for folder in folders:
         if folder.is_file():
