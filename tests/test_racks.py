@@ -1,6 +1,7 @@
 """Where copies go, how they move later, and what is left when a rack is lost."""
 
 import random
+import shutil
 import threading
 
 from cluster_fixture import wait_until
@@ -78,13 +79,23 @@ def test_a_spread_table_is_not_called_rack_safe(make_cluster):
     assert b"spread, not rack-safe" in cluster.run("ls").stdout
 
 
+def with_both_copies_in_a_rack(make_cluster, racks):
+    """Timing decides where copies go, and often puts all of them apart. Nothing would then have to move."""
+    for _ in range(12):
+        cluster = make_cluster(nodes=len(racks))
+        versions = nights(cluster, 150_000)
+        if any(len({racks[node] for node in nodes}) == 1 for nodes in holders(cluster, "t")):
+            return cluster, versions
+        cluster.down()
+        shutil.rmtree(cluster.folder)
+    raise AssertionError("no range has both copies in one rack")
+
+
 def test_copies_move_apart_once_racks_are_named_while_readers_read(make_cluster):
-    cluster = make_cluster(nodes=6)
-    versions = nights(cluster, 150_000)
+    racks = {f"n{node}": node % 3 for node in range(6)}
+    cluster, versions = with_both_copies_in_a_rack(make_cluster, racks)
     cluster.run("load", "d", stdin=as_lines(versions[0]))
     assert listed(cluster, "t")["rack_safe"] is None
-    racks = {f"n{node}": node % 3 for node in range(6)}
-    assert any(len({racks[node] for node in nodes}) == 1 for nodes in holders(cluster, "t"))
     job, bytes_before = listed(cluster, "t")["job"], sum(stored(cluster))
     mirror_before = report_of(cluster, job)["bytes"]["mirror"]
 
