@@ -48,7 +48,7 @@ def tracing_reads(pid: int, log: Path) -> Iterator[None]:
     """Prints the mean read of the files that have no name, which are the sort's spills."""
     with background(["strace", "-fy", "-s0", "-epread64", f"-p{pid}"], log):
         yield
-    sizes = [int(size) for size in re.findall(r"\(deleted\).* = (\d+)$", log.read_text(), re.MULTILINE)]
+    sizes = [int(size) for size in re.findall(r"/#\d+.* = (\d+)$", log.read_text(), re.MULTILINE)]
     print(f"  {sum(sizes) / 1e9:.2f} GB of spills, {sum(sizes) / max(len(sizes), 1) / 2**20:.2f} MiB a read")
 
 
@@ -83,6 +83,8 @@ def measure(options: argparse.Namespace, times: int, work: Path) -> None:
                     print(f"  stage {len(stages)} saved at {time.monotonic() - began:.0f} s", flush=True)
                 if time.monotonic() > restart_at:
                     cpu, restart_at = cpu - restart(product, 1), math.inf
+                    print(f"  restarted by {time.monotonic() - began:.0f} s", flush=True)
+            submit.result()
         seconds, cpu = time.monotonic() - began, cpu_seconds(product.pids) - cpu
         reported = json.loads(report.read_text())["distinguishing_prefix_sum"]
         if check_parts(product.part_readers(), totals, NODES) != reported:
