@@ -156,6 +156,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [a-smaller-leader](a-smaller-leader.md) | What left `job` and `leader`, and which rules could not |
 | [what-leading-costs](what-leading-costs.md) | The leader's calls, connections and CPU, from 16 to 10,000 simulated nodes |
 | [large-table](large-table.md) | 100 GB of captures, a day at a time, and what grew with it |
+| [deep-targets](deep-targets.md) | Each cost of a deep table at three sizes, longer reads of spills, and why some targets are missed |
 | [deep-leader](deep-leader.md) | The leader of 135 TB with 30 versions, in simulation |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |

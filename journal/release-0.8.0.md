@@ -25,6 +25,7 @@ There were five series, each on a fresh machine. Compare within a series only: t
 | T6, no slower | **Met** by the clock: `cat` is 2.2 times as fast, `export` 1.1 to 1.5 times, and `sort` the same. Their CPU was not measured |
 | D1, one line in 4 MB and 0.2 s | **Met**: 0.1 MB and 0.07 s, at 1 and 4 GB |
 | D2, 30 µs a key | **Met**: 12 µs at 4 GB, for 0.7.0's 35, and 21 at 1 GB in one run. At 4 GB it reads 197 MB, for 3,022 |
+| D1 to D7 on deep tables | [Partly met](deep-targets.md). D1 is missed at 100 GB, and D2 on captures |
 | L1, 80 µs a look-up | **Missed**: 138 and 148 µs, or 0.37 of 0.7.0. In series 1: 187 (153-200) plain, 223 (174-253) after three merges, and 167 (150-176) once 998 takedowns were added. RocksDB takes 8.3 |
 | L3, no wait over 0.2 s | **Met** for a paused leader: 44 ms at worst. A killed leader and a stopped etcd were not timed |
 | L4, 25 ms | **Met**: 12 to 14 ms, and 9 to 10 with a node paused. Nights took up to 7% longer. One run's nights with a paused node took 8.1 s, even without look-ups, and the others' 4.4 |
