@@ -9,6 +9,7 @@ import itertools
 import json
 import multiprocessing
 import queue
+import socket
 import ssl
 import subprocess
 import tempfile
@@ -137,6 +138,7 @@ def main() -> None:
     parser.add_argument("--writers", type=int, default=20)
     parser.add_argument("--rate", type=float, default=200, help="posts a second, of 100 lines each")
     parser.add_argument("--minutes", type=int, default=60)
+    socket.setdefaulttimeout(90)  # or a lost machine would hang the run
     with tempfile.TemporaryDirectory() as folder:
         measure(parser.parse_args(), Path(folder))
 

@@ -58,7 +58,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [bundled-commands](bundled-commands.md) | The leader calls nodes, not ranges |
 | [dense-nights](dense-nights.md) | A night of 2% seeks too, and small deltas share a model |
 | [small-merges](small-merges.md) | A merge of a few keys calls only their holders, and writes only their lines of the manifest |
-| [appends](appends.md) | Posts are committed in groups as small merges, and each only once |
+| [appends](appends.md) | Posts are committed in groups as small merges, and each only once; an hour of them on real machines |
 | [removal-lists](removal-lists.md) | A merge's long list goes only to the holders of each range |
 | [takedowns](takedowns.md) | A takedown is a record that readers and later jobs obey |
 | [stored-copies](stored-copies.md) | A file is damaged only if its own bytes fail a fresh look |

@@ -101,3 +101,50 @@ A repeated line is stored once by `-u`. [A tester](checking-reads-and-appends.md
 
 [The first hour](timing-every-feature.md#an-hour-of-appends) shared one machine, reached under half the target's rate, and a post's CPU grew from 7 ms to 16-22.
 **The question for real machines:** do 200 posts a second hold for an hour when each of 16 nodes has its own disk and core?
+
+**They do, but not from 20 writers.** These were one-core VMs with TLS, whose traffic goes through tunnels with a round trip of 2 ms or more. The host took up to a third of a core away.
+Flat out for a minute, 20 writers got 118 posts a second, with 0.40 s at the 99th percentile, and 64 got 251. So the hour had 120:
+
+    python3 -m bench.soak CLUSTER_FILE --rate 202 --writers 120
+
+The table grew from 2 MB to 6.6 GB. The lines are ever newer captures of 20 MB of URLs, so they pack unusually well. A line of each confirmed post was looked up at once on another node.
+**The build was that of b06ccb37,** so it has the first change below and the one that was reverted, and lacks the other two.
+
+| Minutes | Posts a second | 99th percentile, s | Nodes' CPU a post, ms | Files | Largest node, MiB | etcd's file, MiB | Median look-up, ms: a new line | An older one |
+|---|---|---|---|---|---|---|---|---|
+| 1-10 | 201-203 | 0.44-0.75 | 10.9-12.5 | 3,146-4,501 | 77-123 | 1-22 | 12-17 | 6-12 |
+| 11-20 | 202 | 0.39-0.78 | 11.2-13.5 | 3,489-4,664 | 98-122 | 22-28 | 11-17 | 5-7 |
+| 21-30 | 201-203 | 0.43-0.60 | 12.1-13.2 | 3,438-4,218 | 101-127 | 28-30 | 12-14 | 5-7 |
+| 31-41 | 201-203 | 0.54-0.86 | 11.5-13.5 | 3,394-4,836 | 98-125 | 30 | 12-14 | 6-8 |
+| 42-50 | 201-203 | 0.47-0.78 | 11.1-12.6 | 3,284-3,894 | 100-106 | 30 | 12-15 | 6-7 |
+| 51-57 | 201-203 | 0.47-1.01 | 10.6-12.6 | 3,504-4,103 | 103-108 | 30 | 12-17 | 6-7 |
+
+**In minute 58 a keeper's VM was lost for good,** unplanned and for an unknown reason. Its node had 85 MiB when last seen, and its figures are missing from minute 42 on. No request had failed until then.
+The longest post then waited 6.3 s, and the last three minutes had 188, 200 and 187 a second. The script had no timeout, so that node's eight writers and soon all readers hung on it,
+and the last 24,000 posts were not looked up at once.
+
+The whole table was then compared with the sorted record, line by line. It had each line of the 725,446 confirmed posts once. Its only other lines were four whole posts, whose writers were still waiting for the lost node.
+
+### What was wrong
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| Pieces of a split range kept its holders, and a table in use is never rebalanced. From 9 KB on 16 nodes, one machine had all 13 ranges and another 11. A first try at the hour was ended after nine minutes, with six nodes empty | Until there are two ranges a node, a small range's pieces get new owners | 14 ranges on 12 machines, none with over four. On the VMs, with 100 and 120 writers, minute 9's median wait went from 0.39 s to 0.28 |
+| **The first `submit`'s version is kept through all appends, and held up every rewrite of its files.** So layers piled up, and half of the CPU went to finding new keys' places | A version no longer counts once the range has three times its keys | 10.6-10.9 ms a post in minutes 6 to 8, for 11.3-13.4; one pair on four nodes, side by side |
+| A group of 20 posts gives nine samples, and a cut needs two in one range. So the table stopped at 14 ranges, and a lone writer's at one | Every 64th append is planned from all of its keys | Ten writers on eight nodes get 25 to 27 ranges. Its cost was not timed |
+| Each delta has earlier captures of a new key's URL, so each costs a block | "Place a new capture by the last key before the base's next one", b06ccb37 | **Reverted.** 17.6 ms for 12.5 in minute 10, since wide gaps made it reload edits. With rewrites it changed nothing |
+
+The guesses at the end of the last section were not the cause, and stay untried.
+
+The final code ran for 40 minutes on one busy machine: `bench.appends --nodes 4 --size 2M --writers 100 --seconds 60 --repeats 40 --rate 203`. Its table was exact.
+
+| Minutes | Posts a second | Cores busy | Files | Largest node, MiB | A look-up, ms |
+|---|---|---|---|---|---|
+| 1-10 | 202 | 1.3-1.7 | 808-1,120 | 55-108 | 0.6-1.0 |
+| 11-20 | 202-203 | 1.4-2.1 | 860-1,171 | 61-97 | 0.6-2.6 |
+| 21-30 | 202-203 | 1.4-2.2 | 904-1,069 | 64-103 | 0.7-1.1 |
+| 31-40 | 133-202 | 1.0-1.6 | 924-1,064 | 66-86 | 0.5-1.0 |
+
+The rate fell at the end though a post's CPU did not rise. The machine's load was 210 just after. The same code also stayed exact in three runs of `bench.soak` from 9 KB on eight nodes, with 61 kills and pauses in all.
+
+**Left open,** both from reading the code. A range's size is estimated in hundredths of the mean, so one that gets all of a large table's posts may grow unnoticed. And a new node gets nothing of a table until its appends pause.

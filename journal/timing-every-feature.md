@@ -98,4 +98,4 @@ A reader beside them asked random nodes for 119,000 confirmed lines, half of the
 | 51-60 | 71-94 | 0.303-0.669 | 995-1345 | 45-54 | 13 | 0.7-1.33 | 4.1-4.7 |
 
 Memory, files and look-ups are flat. **The cost of a post is not:** it went from 7 ms of CPU on the empty table to about 13 after ten minutes, and 16 to 22 in the last ten.
-In a profile of minute 16, two thirds of it was finding each new key's place in every layer.
+In a profile of minute 16, two thirds of it was finding each new key's place in every layer. [A later hour](appends.md#an-hour-on-real-machines) found the cause.
