@@ -3,7 +3,7 @@
 The targets are set against 0.7.0 (d97f544). The two ran in turns on the same keys, three times each, on virtual machines that ran nothing else: 32 cores of AMD EPYC, on shared hosts.
 [docs/performance.md](../docs/performance.md) has the method and the medians. Keys come from `prefixsort gen`, with seeds that no earlier run had used. No real lines were timed here.
 
-There were five series, each on a fresh machine. Compare within a series only: the same look-up took 410 µs with 0.7.0 in the first, and 373 in the third.
+There were five series, each on a fresh machine, and [a sixth](#first-nights-on-the-released-source) for first nights. Compare within a series only: the same look-up took 410 µs with 0.7.0 in the first, and 373 in the third.
 
 | Series | Commit | Seeds | What |
 |---|---|---|---|
@@ -59,6 +59,23 @@ The chart's runs, in series 2:
 Spark sent 0.384 N and 0.245 N. `bench.performance_chart` drew these figures.
 
 The first working commit, b1693b6e, ran twice on the same URLs with its own rig, 20 minutes later, while the host was busier. It committed in 22.95 and 21.77 s, was mirrored at 38.95 and 38.06 s, and sent 0.449 N.
+
+## First nights on the released source
+
+A sixth series ran ee3a2175, after the work on [the origin's loops](origins-passes.md) and on [thread switches](fewer-switches.md). Its processors had AVX2 only, and its seeds were 9330, 9892 and 9420.
+The manual's table is from here. ee3a2175 always had the first turn, which was the slower of its two at 1 Gbit/s in all three pairs.
+
+| Keys | Nodes × cores, Mbit/s | ee3a2175 | b99ac447, before that work | 0.7.0 | CPU until mirrored | 0.7.0's |
+|---|---|---|---|---|---|---|
+| URLs | 16×1, 100 | 9.19, 8.86, 9.12 | | 9.55, 9.92, 9.69 | 154 | 184 |
+| URLs | 16×1, 1,000 | 6.21, 5.50, 6.58, 5.81, 5.90, 5.53 | 5.87, 6.26, 6.22, 5.61, 5.80, 5.57 | 5.66, 5.34, 6.14, 5.30, 5.52, 5.37 | 104 | 115 |
+| URLs | 4×8, 10,000 | 3.89, 3.86, 3.76 | 3.94, 3.83, 4.09 | 5.57, 5.47, 5.93 | 114 | 132 |
+| Captures | 16×1, 100 | 6.24, 6.19, 6.25 | | 7.27, 7.35, 6.98 | 85 | 159 |
+| Captures | 16×1, 1,000 | 4.20, 3.88, 4.11 | | 6.05, 5.45, 5.90 | 66 | 131 |
+| Captures | 4×8, 10,000 | 2.75, 2.50, 2.55 | | 5.64, 5.52, 5.54 | 69 | 136 |
+
+**That work does not show in a whole job's time here,** though its parts had each gained 6 to 9% of the CPU. The median CPU to commit fell from 89 s to 87 at 16×1, and from 110 to 105 at 4×8.
+The verdicts stand. T1 is 1.40 and 1.36. T2 is 1.08 and 0.70 at 1 Gbit/s, and 0.69 and 0.46 at 4×8. T3 is 0.97 to 1.12 on URLs, and 0.65 to 0.66 on captures.
 
 ## What gained nothing, and what was left out
 
