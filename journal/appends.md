@@ -147,4 +147,7 @@ The final code ran for 40 minutes on one busy machine: `bench.appends --nodes 4 
 
 The rate fell at the end though a post's CPU did not rise. The machine's load was 210 just after. The same code also stayed exact in three runs of `bench.soak` from 9 KB on eight nodes, with 61 kills and pauses in all.
 
-**Left open,** both from reading the code. A range's size is estimated in hundredths of the mean, so one that gets all of a large table's posts may grow unnoticed. And a new node gets nothing of a table until its appends pause.
+**Left open.** A range's size is estimated in hundredths of the mean, so one that gets all of a large table's posts grows unnoticed. In `KnownIssueARangeThatOnlyTinyMergesHaveGrownIsSplit` it reaches 30 times the others' size,
+and with its true weight it is split. The manifest's bytes cannot simply replace the estimate: they count every duplicate, so a range of one hot key would be cut each night. Finer weights were not tried.
+
+By reading the code, a new node also gets nothing of a table until its appends pause.

@@ -36,6 +36,7 @@ class UpdatePlanTest : public testing::Test {
       base.plan.add_weights(static_cast<uint32_t>(held[range]) + 1);
       for (size_t number = 0; number < samples[range]; ++number) sample.add(key(range, number), 1);
     }
+    if (!weights.empty()) base.plan.mutable_weights()->Assign(weights.begin(), weights.end());
     base.version.manifest.add({0, lines});
     SourceSet sources;
     sources.front_coded_bytes = sample.total_count() * kRangeBytes / kSamples;
@@ -60,6 +61,7 @@ class UpdatePlanTest : public testing::Test {
   bool may_join = false;
   std::vector<uint64_t> held = std::vector<uint64_t>(kRanges, kSamples);
   std::vector<uint64_t> samples = held;
+  std::vector<uint32_t> weights;  // of the base's plan; by default, true to `held`
 };
 
 TEST_F(UpdatePlanTest, ASmallChangeKeepsEveryRange) {
@@ -87,6 +89,27 @@ TEST_F(UpdatePlanTest, ATinyMergeLetsRangesGrowLarger) {
   std::ranges::fill(samples, 0);
   samples[7] = 10;
   EXPECT_EQ(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
+}
+
+// Each adds less than a unit of weight, so the plans share its growth out among all ranges.
+TEST_F(UpdatePlanTest, KnownIssueARangeThatOnlyTinyMergesHaveGrownIsSplit) {
+  extends_base = true;
+  base_bytes = 100 * kRanges * kRangeBytes;
+  base_credits.assign(kRanges, 100 * kRangeBytes);
+  nodes = 16;
+  std::ranges::fill(held, 100 * kSamples);
+  std::ranges::fill(samples, 0);
+  samples[7] = kSamples / 4;
+  while (held[7] < 30 * held[0] && weights.size() <= kRanges) {
+    const pb::Plan next = plan(1).value_or(pb::Plan());
+    ASSERT_GE(next.weights_size(), kRanges);
+    weights.assign(next.weights().begin(), next.weights().end());
+    base_bytes = next.front_coded_bytes();
+    held[7] += samples[7];
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(weights.size(), kRanges), "weights");
+  weights.clear();
+  EXPECT_GT(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
 }
 
 TEST_F(UpdatePlanTest, MostlyNewKeysStartFromScratch) { EXPECT_FALSE(plan(0.6)); }
