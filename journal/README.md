@@ -39,7 +39,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [network](network.md) | Who pays for a handshake, and TLS records of our own for small idle connections |
 | [large-nodes](large-nodes.md) | What was serial on eight cores, and what a job costs beside its passes |
 | [starved-nodes](starved-nodes.md) | Ranges that begin together all seem late, so close races wait |
-| [two-hops](two-hops.md) | Small slices through one node of each group: built, timed and taken out |
+| [two-hops](two-hops.md) | Small slices through one node of each group: half a second gained on 256 machines, lost elsewhere, and taken out |
 
 ## Later nights and copies
 

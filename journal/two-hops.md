@@ -60,10 +60,31 @@ Seventeen of them used a middle, and seven lost one. No scenario was written for
 
 ## The choice
 
-It was taken out. It had no clear win at a real night's size, and its prediction would have chosen it in the rows where it takes twice as long.
+It was taken out. On one machine it had no clear win at a real night's size, and its prediction would have chosen it in the rows where it takes twice as long.
 
 ## The question for real machines
 
 Loopback shows neither the price of a call on a virtual machine nor that of a second trip at 100 Mbit/s. With 3 GB a machine, does it shorten a merge of 0.1% or 2%?
 The gain grows with the machines, so this needs the 1,000 that the targets name, or else 256. The same machines must say what the release's last build takes for a first night and those merges,
 and whether its table is exact, also after a machine is destroyed in a night.
+
+## On 256 machines
+
+1,000 were refused again. [The machines and the table](wide-links.md#the-last-build-on-256-machines) are those of the release's last run. Both exchanges ran on one build of commit 83b90d56, in turns,
+after one merge that opened the connections. The table was exact afterwards, and every job kept the bound.
+
+| | 0.1%, direct | 0.1%, two hops | 2%, direct | 2%, two hops |
+|---|---|---|---|---|
+| Seconds, each run | 7.4, 10.1, 5.5, 6.4, 6.0 | 5.5, 6.2, 6.0, 5.6, 5.6 | 18.6, 18.0 | 20.4, 18.3 |
+| A median holder is done at | 4.0 to 4.3, and once 7.8 | 3.4 to 3.7 | 12.9, 12.3 | 13.2, 13.4 |
+| Messages of a median node | 570 | 123 | 1,043 | 597 |
+| Sorting MB | 272 | 487 | 2,707 | 5,072 |
+
+**The model was about right.** At 0.1%, a median holder gains half a second in every run. The job's median falls from 6.4 to 5.6 s, but its runs overlap, since the slowest machine ends the night.
+At 2% two hops lose a little. Neither night reaches its target by either exchange.
+
+So the product gives up about a tenth of its smallest nights on such a cluster. The choice above was made before this run, and loopback had hidden that gain.
+
+## What to try next
+
+Restore the commit, and have the leader tell each middle which holders will call it. That should end the waits which lost on one machine. Then give it fault scenarios of its own.

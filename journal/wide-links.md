@@ -92,6 +92,36 @@ The machine was destroyed 7 to 17 s into its night, and declared lost at 18 s. T
 Planning at half of the input hardly shortened the first night. The slowest machine's half takes longer than a median one's whole, and its keys then hold up the first ranges.
 On 500 machines the links also idle for the last 6 s before the commit.
 
+## The last build on 256 machines
+
+1,000 machines were asked for once more, and again no more than 500 were on offer. So **W4 was never run**. The 500 above already miss its 70 and 10 s.
+
+This is commit ee3a2175 on 256 other machines, with 768 GB from `prefixsort gen urls`. A machine sent 406 MB to commit, where the runs above sent 635, and had more keys.
+So the two sets of times do not compare builds, and no other build had a first night here.
+
+| Seconds, by the job's clock | Each run | Target | Link time | A median process's CPU | Median and last holder done |
+|---|---|---|---|---|---|
+| First night | 89.8 | 55 | 32 | 43 | 87, 90 |
+| Mirrored | 136.9 | 90 | 29 more | | |
+| A merge of 0.1% | 6.6, 6.9, 5.1 | 4 | 0.1 | 1.3 | 3.2 to 3.9, and 4.6 to 6.6 |
+| A merge of 2% | 15.2, 16.1, 17.1 | 6 | 1.5 | 6.6, 7.4, 8.3 | 10.3 to 11.3, and 14.8 to 16.7 |
+
+**All four targets are missed.** Each machine's counters, taken every second, show why:
+
+- **The first night waits for readers, and then for cores.** A median machine had read in 10 s and the slowest in 21, and the plan was out at 23. From 25 to 60 s the median core had no idle time, and links sent 15 to 73 Mbit/s.
+  With the tunnel and the host's share, a core was busy for about 70 s, which is itself above the target.
+- **The mirror** carried over 85 Mbit/s for 30 of its 47 s. The last 12 s belong to a few senders: the fullest machine had received 544 MB, and a median one 424.
+- **0.1% waits for the slowest machines.** Listing and planning take 1.0 to 1.4 s. A median holder is done within the target, and the last one 1.4 to 2.7 s later. Cores are 70% idle.
+- **2% needs more CPU than the target allows**, at 9 to 11 µs a new key, and more with each night. The slowest holder then ends 5 s after the median.
+
+The leader had 10 to 11 more messages for each node than a median node at 0.1%, and 12 to 13 at 2%, for a target of 10. Its core was 46 to 63% idle, for a target of half.
+The client waited 1.2 to 2.3 s longer than the job's clock shows. Under 0.1 s of that came before the job, and the rest [after its verdict](bundled-commands.md).
+
+Fifteen more merges [compared two exchanges](two-hops.md#on-256-machines). All machines then read the table at once: 10.8 billion keys, with the input's count, bytes and digest, in order, and with the report's D.
+
+One more 2% came from a dataset. A machine was destroyed 5 to 7 s into that night and declared lost at 13 s, and the job committed at 38.6 s. The last holder had finished at 23 s, and the cluster was nearly idle from then on.
+That fits the wait for a second copy of the lost bases, but it was not traced. The other 255 machines read 11.0 billion keys back, and they were exact.
+
 ## What to try next
 
 1. Keep ranges away from a machine that read slowly. The slowest of 256 was given five while it still sorted, and four of their merges took 16 to 21 s.
