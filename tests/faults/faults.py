@@ -1,6 +1,7 @@
 """The faults. Each is a context: it strikes a machine on entry, and heals on exit."""
 
 import contextlib
+import json
 import itertools
 import os
 import shutil
@@ -224,6 +225,11 @@ def drain_node(bed: Testbed, node: Node, dice: Random) -> Healing:
         await_true(lambda: drain.poll() is not None or bed.is_drained(node), "the drain to begin", 0.02)
         yield
         drain.kill()
+    # A blackout in the same round has left no node running, and no change can be made without keepers.
+    if not any(other.process for other in bed.nodes):
+        bed.start(bed.nodes)
+        status = [words[0], "cluster", "status", "--json", *words[-2:]]
+        await_true(lambda: json.loads(subprocess.check_output(status))["leader"], "a leader")
     subprocess.run([*words, "--undo"], capture_output=True, check=True, timeout=PROGRESS_LIMIT_S)
 
 
