@@ -74,7 +74,7 @@ The clerks caught all three bugs that were planted for them: a stale cached view
 
 ## After the last fixes
 
-Each ran once on each build, but for some seeds on 27346451. No single build has run everything.
+Each ran once on each build, but for some seeds on 27346451. None of these builds ran everything; [a later one](#everything-on-one-build) did.
 
 | Build | Runs | Passed |
 |---|---|---|
@@ -137,3 +137,53 @@ The list above was held against the brief and [the promises](../docs/promises.md
 - How long appends take under faults, and ids that are older than ten minutes.
 - The CDX server's filters, HTTP's limits, the rights of tokens, rotation of secrets, input formats and the one-machine sort. They have tests without faults.
 - The [known issues](../docs/known-issues.md), which these runs do not aim at.
+
+## Everything on one build
+
+Each ran once on ee3a2175, 42 to 72 at a time, in 40 minutes. CI ran beside them, and the load average was 100 to 300.
+
+| Runs | Passed |
+|---|---|
+| All directed cases | **767 of 768** |
+| Seeds 1 to 1,000 | **999 of 1,000** |
+
+No loss or wrong answer was seen.
+
+**`leased_leader_cut_off_on_three` failed, and the product is at fault.** The leader was cut off 3.0 s after the last one's cut had healed. That one showed as up, but had not caught up as a keeper.
+So `rollback` and `cat` each exited with 1 after 30 s, and the case ended before its look-ups were judged. This is the [known issue](../docs/known-issues.md) of three machines, and it stays open. The case was not run again.
+
+**Seed 863 failed, and the harness was at fault.** One round had a drain and then a blackout. The harness undid the drain while all nodes were dead, which is rightly refused, and then never started them.
+So three clients hung, and two reads had no explanation, since the verdicts of two jobs with killed clients were never fetched. The leader's log has both as committed, and with those verdicts the checker explains every read.
+The harness now starts the nodes first. The seed then passed once, and so did four in which every round was made a drain and a blackout.
+
+CI met two more mistakes of tests on that build:
+
+| Test | Mistake | Now |
+|---|---|---|
+| `versions_two_machines_lost_keep_2` | It deleted a scratch folder while the node wrote there | It repeats that until the folder is blocked. All 16 cases that do so then passed |
+| `test_copies_move_apart_once_racks_are_named_while_readers_read` | It needs a range with both copies in one rack. Under load there was none in two of five set-ups on b99ac447, and one of five on ee3a2175 | It makes clusters until one has such a range |
+
+### Looking for more losses like the last
+
+Random walks on b99ac447 held four or five nodes to an exact model, through merges, appends, retries, submits, rollbacks, `--keep`, backups, restores, `diff` and a view. Their scripts are not kept.
+Damage struck a tenth to all of a node's files, in any layer, while it ran or was down. Files were altered, cut, deleted, or replaced by others.
+
+| Walk | Passed |
+|---|---|
+| Damage on one node, more changes, perhaps a drain, `verify` until it passes, and then another node emptied | 99 of 100 |
+| The same with only the scrubber in place of that `verify` | 24 of 24 |
+| The same with spread tables, damaged runs and flooded ranges | 30 of 30 |
+| Damage on two or all nodes and in the backup, mended by `restore`, `submit` or putting files back | 46 of 46 |
+| Three writers append against `submit`, `rollback`, `restore` and `--keep`, under restarts, pauses, drains and damage | 10 of 10 |
+| Nights that reuse files or hashes, after appends, rollbacks, takedowns and restores | 20 of 20 |
+
+The one failure was the walk's. It verified only a table's current version, so an older one had a damaged copy when its other holder was emptied. The manual said that `verify` reads every copy, and now says of which version.
+
+Two more things showed by hand:
+
+- Restored lines no longer count as appended, so a plain `submit` replaces them. A second site's nightly restore needs that, and the manual now says it.
+- A `rollback` from a version with appended lines to a later one with more is refused without `--discard-appended`, though it would lose none.
+
+Every seed and directed case has `--memory 64M`, so none reaches the larger packets of a node with more.
+
+The known issue of etcd's last old member now has a test. That of thin links has none that fails every time: `deep_queues_wide` shows it in about one run of 23.
