@@ -182,7 +182,7 @@ The one failure was the walk's. It verified only a table's current version, so a
 Two more things showed by hand:
 
 - Restored lines no longer count as appended, so a plain `submit` replaces them. A second site's nightly restore needs that, and the manual now says it.
-- A `rollback` from a version with appended lines to a later one with more is refused without `--discard-appended`, though it would lose none.
+- A `rollback` from a version with appended lines to a later one with more was refused without `--discard-appended`, though it would lose none. That is fixed, and a seeded test holds the guard to a model.
 
 Every seed and directed case has `--memory 64M`, so none reaches the larger packets of a node with more.
 
