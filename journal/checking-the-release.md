@@ -163,6 +163,19 @@ CI met two more mistakes of tests on that build:
 | `versions_two_machines_lost_keep_2` | It deleted a scratch folder while the node wrote there | It repeats that until the folder is blocked. All 16 cases that do so then passed |
 | `test_copies_move_apart_once_racks_are_named_while_readers_read` | It needs a range with both copies in one rack. Under load there was none in two of five set-ups on b99ac447, and one of five on ee3a2175 | It makes clusters until one has such a range |
 
+### With more memory
+
+Every seed and directed case has `--memory 64M`, so none reaches the larger packets of a node with more. These ran with `NODE_MEMORY_BYTES` set to 1 GiB, and `--nodes 4 --job-kib 16384`.
+
+| Build | Runs | Passed |
+|---|---|---|
+| ee3a2175 | `six_second_ no_crash_ overlapped_ audit_`, and every fourth seed to 32, with `--shapes url capture` | **83 of 85** |
+| ee3a2175 | Every fourth seed to 64 with `--shapes tail`, to meet that failure again | 16 of 16 |
+| b99ac447 | The same | 16 of 16 |
+
+**Seeds 28 and 32 failed, and the cause was not found.** In each, a job of 33.6 MB had more replication, besides its `repeated_bytes`, than one copy takes: 39.7 and 34.7 MB. Its keys and its sorting bytes passed their checks.
+Both times the leader was paused for 6 s in mid-exchange, and the next one had its input sorted elsewhere and kept all but five ranges. So some ranges that were done again probably did not count as repeated. Whether that is new is not known.
+
 ### Looking for more losses like the last
 
 Random walks on b99ac447 held four or five nodes to an exact model, through merges, appends, retries, submits, rollbacks, `--keep`, backups, restores, `diff` and a view. Their scripts are not kept.
@@ -179,11 +192,11 @@ Damage struck a tenth to all of a node's files, in any layer, while it ran or wa
 
 The one failure was the walk's. It verified only a table's current version, so an older one had a damaged copy when its other holder was emptied. The manual said that `verify` reads every copy, and now says of which version.
 
+On ee3a2175, 24 more of the first kind and six of the fifth passed.
+
 Two more things showed by hand:
 
 - Restored lines no longer count as appended, so a plain `submit` replaces them. A second site's nightly restore needs that, and the manual now says it.
 - A `rollback` from a version with appended lines to a later one with more is refused without `--discard-appended`, though it would lose none.
-
-Every seed and directed case has `--memory 64M`, so none reaches the larger packets of a node with more.
 
 The known issue of etcd's last old member now has a test. That of thin links has none that fails every time: `deep_queues_wide` shows it in about one run of 23.
