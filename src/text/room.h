@@ -13,15 +13,17 @@ class Room {
     if (count > count_) {
       count_ = count + count / 4;
       elements_ = std::make_unique_for_overwrite<Element[]>(count_ + 1 + (kLineBytes / sizeof(Element)));
+      start_ = __builtin_align_up(elements_.get(), kLineBytes);
     }
     return get();
   }
-  Element* get() const { return __builtin_align_up(elements_.get(), kLineBytes); }
+  Element* get() const { return start_; }
 
  private:
   static constexpr size_t kLineBytes = 64;  // a vector that crosses a cache line takes two accesses
 
   std::unique_ptr<Element[]> elements_;
+  Element* start_ = nullptr;
   size_t count_ = 0;
 };
 
