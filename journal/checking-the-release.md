@@ -115,7 +115,7 @@ Reading the fix showed no new bug, and two limits that no run aimed at. A delta 
 And if a lower layer's check fails for a reason other than damage, that error is reported in place of the damage above it, which is still set aside.
 
 **`leased_cut_off_on_three` failed on adc6fed4, and the product was at fault.** One of three machines was cut off 1.8 s after another had returned, when a write still needed both of the first two. So `rm` waited for a leader, and failed after 30 s.
-It lost nothing. 24a0387a shortens that window, which remains a [known issue](../docs/known-issues.md). All 15 `leased_*` passed on d16af26e.
+It lost nothing. 24a0387a shortens that window, which remains a [known issue](../README.md#known-issues). All 15 `leased_*` passed on d16af26e.
 
 The list above was held against the brief and [the promises](../docs/promises.md) again. It leaves these out:
 
@@ -136,7 +136,7 @@ The list above was held against the brief and [the promises](../docs/promises.md
 - Clerks on three machines, on S3, or with two changes to one table at once, other than an append and its rival.
 - How long appends take under faults, and ids that are older than ten minutes.
 - The CDX server's filters, HTTP's limits, the rights of tokens, rotation of secrets, input formats and the one-machine sort. They have tests without faults.
-- The [known issues](../docs/known-issues.md), which these runs do not aim at.
+- The [known issues](../README.md#known-issues), which these runs do not aim at.
 
 ## Everything on one build
 
@@ -150,7 +150,7 @@ Each ran once on ee3a2175, 42 to 72 at a time, in 40 minutes. CI ran beside them
 No loss or wrong answer was seen.
 
 **`leased_leader_cut_off_on_three` failed, and the product is at fault.** The leader was cut off 3.0 s after the last one's cut had healed. That one showed as up, but had not caught up as a keeper.
-So `rollback` and `cat` each exited with 1 after 30 s, and the case ended before its look-ups were judged. This is the [known issue](../docs/known-issues.md) of three machines, and it stays open. The case was not run again.
+So `rollback` and `cat` each exited with 1 after 30 s, and the case ended before its look-ups were judged. This is the [known issue](../README.md#known-issues) of three machines, and it stays open. The case was not run again.
 
 **Seed 863 failed, and the harness was at fault.** One round had a drain and then a blackout. The harness undid the drain while all nodes were dead, which is rightly refused, and then never started them.
 So three clients hung, and two reads had no explanation, since the verdicts of two jobs with killed clients were never fetched. The leader's log has both as committed, and with those verdicts the checker explains every read.

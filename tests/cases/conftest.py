@@ -5,13 +5,14 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from cases.admission import Admission, save_cores
 from cases.runner import is_stress, run_case
 
 CORES = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
 
 
 def room_for_cases():
-    """On average a case takes a third of a core, and 0.7 GB of disk, most of which etcd sets aside."""
+    """On average a case takes 0.7 GB of disk, most of which etcd sets aside."""
     free_gib = shutil.disk_usage(tempfile.gettempdir()).free >> 30
     return max(3, min(2 * CORES, free_gib - 8))
 
@@ -32,7 +33,13 @@ def outcome_of(request):
     chosen = [item for item in request.session.items if item.get_closest_marker("case")]
     names = [item.callspec.params["name"] for item in chosen]
     light, heavy = ThreadPoolExecutor(at_once), ThreadPoolExecutor(max(1, min(at_once, CORES, 24) // 8))
-    others = {name: light.submit(run_case, name, control, variants) for name in names if not is_stress(name)}
+    admission = Admission(0.75 * CORES)  # a case's need is its mean, so the rest is for bursts
+
+    def run_when_admitted(name):
+        with admission.of(name):
+            return run_case(name, control, variants)
+
+    others = {name: light.submit(run_when_admitted, name) for name in names if not is_stress(name)}
 
     def run_after_the_others(name):
         wait(others.values())
@@ -44,3 +51,5 @@ def outcome_of(request):
         future.cancel()
     light.shutdown()
     heavy.shutdown()
+    if request.config.getoption("--save-seconds"):
+        save_cores({name: future.result() for name, future in futures.items() if not future.cancelled()})

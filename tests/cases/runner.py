@@ -16,6 +16,7 @@ from faults.network import isolated
 HERE = Path(__file__).resolve().parent
 MARKS = HERE / "open"
 OLD_RELEASE = REPOSITORY / "build" / "releases" / "0.4.0"
+FIRST_ON_PATH = {"membership/large-etcd-page-stops-elections": OLD_RELEASE.with_name("etcd-3.4.16") / "bin"}
 
 
 class Outcome(NamedTuple):
@@ -57,6 +58,8 @@ def run_case(name, control=False, variants=()):
         "PYTHONPATH": str(HERE.parent),
         "PREFIXSORT_BINARY": str(BINARY.absolute()),
     }
+    if name in FIRST_ON_PATH:
+        environment["PATH"] = f"{FIRST_ON_PATH[name]}:{environment['PATH']}"
     # The shell stays, as the first process, to reap orphans.
     shell = ["bash", "-c", 'ip link set lo up && "$@"; exit $?', "-"]
     began = time.monotonic()

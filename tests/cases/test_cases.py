@@ -7,6 +7,7 @@ import pytest
 from faults.network import isolated
 
 from cases.runner import MARKS, all_cases, is_stress, mark_of
+from scripts.known_issues import ROOT, written_list
 
 
 class BugShowed(Exception):
@@ -31,7 +32,7 @@ def test_case(namespaces, outcome_of, request, name):
     request.node.user_properties.append(("seconds", outcome.seconds))
     took = f"{outcome.seconds:.0f} s, with {outcome.cpu_seconds:.0f} s of CPU"
     print(f"{outcome.log}{outcome.verdict} after {took}: {outcome.saw}")
-    if outcome.verdict == "skipped":
+    if outcome.verdict == "skipped" and "CI" not in os.environ:
         pytest.skip(outcome.saw)
     if outcome.verdict == "bug":
         raise BugShowed(f"{outcome.saw} (in {outcome.folder})")
@@ -41,3 +42,7 @@ def test_case(namespaces, outcome_of, request, name):
 def test_each_mark_names_one_case():
     names = [name.partition("/")[2] for name in all_cases()]
     assert [mark.name for mark in MARKS.glob("*") if names.count(mark.name) != 1] == []
+
+
+def test_the_readme_lists_each_open_case():
+    assert written_list() in (ROOT / "README.md").read_text(), "run scripts/known_issues.py"

@@ -26,8 +26,10 @@ def write_to_log(c, megabytes):
     address = json.loads(c.file.read_text())["etcd"][0]["address"]
     try:
         opener.open(f"https://{address}/v3/kv/txn", json.dumps(request).encode(), 10).read()
+        return True
     except OSError:
         time.sleep(1)
+        return False
 
 
 def show(control):
@@ -44,9 +46,11 @@ def show(control):
 
     for disk in [] if control else disks:
         disk.fill()
-    end = time.time() + 90
+    end, writes = time.time() + 90, 0
     while time.time() < end and not has_third_file():
-        write_to_log(c, 2)
+        # Only a log that has stopped growing ends the set-up. Two files hold 64 of these writes.
+        if write_to_log(c, 2) and (writes := writes + 1) < 200:
+            end = time.time() + 90
     say("the log has a third file:", has_third_file())
     removed = c.attempt("rm", "other", show=True)[0]
     read = c.attempt("cat", "index")
