@@ -20,8 +20,9 @@ enum class Fault : uint8_t {
   kDisk = 7,         // a read, write or sync failed
   kStale = 8,        // not the leader, or fenced off by a newer one
   kCancelled = 9,
-  kConflict = 10,  // the table is not at the version that the request expects
-  kTaken = 11,     // the request id is that of a job which does not answer this request
+  kConflict = 10,   // the table is not at the version that the request expects
+  kTaken = 11,      // the request id is that of a job which does not answer this request
+  kForbidden = 12,  // the request's token is not for a table that it concerns
 };
 
 // An operational error. Its message names the file, node or option, and what to do next.

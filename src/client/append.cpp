@@ -24,13 +24,11 @@ pb::JobRecord await_verdict(ClusterClient& client, uint64_t job) {
 }
 
 pb::Post new_post(ClusterClient& client, const AppendRequest& request, const Totals& lines) {
-  pb::Request ticket;
-  ticket.mutable_get_ticket();
   pb::Post post;
   post.set_id(request.request_id.empty() ? random_id()
                                          : checksum(request.request_id, checksum(request.table)));
   post.set_digest(lines.digest + lines.bytes);
-  post.set_ticket(client.ask<pb::Ticket>(ticket).appends());
+  post.set_ticket(find_posts(client, {}).ticket());
   return post;
 }
 

@@ -69,6 +69,7 @@ class ClusterClient::LeaderCall {
 
   void send_to(NodeId candidate) {
     if (!candidates_.insert(candidate).second) return;
+    if (options_.unanswered != nullptr) ++*options_.unanswered;
     calls_.start(candidate, candidate, request_,
                  {.timeout_ms = options_.hold_ms + kRepeatAfterMs, .lane = Lane::kControl});
     next_search_ms_ = steady_ms() + options_.hold_ms + kDoubtAfterMs;
@@ -154,6 +155,8 @@ class ClusterClient::LeaderCall {
     candidates_.erase(candidate);
     const bool moved =
         reply.error && (reply.error->fault() == Fault::kStale || reply.error->fault() == Fault::kUnreachable);
+    if (options_.unanswered != nullptr && (!moved || reply.error->fault() == Fault::kStale))
+      --*options_.unanswered;
     client_.leader_ = moved ? kNoNode : candidate;
     if (!reply.error) return true;
     if (!moved) throw Error(*reply.error);
@@ -228,6 +231,16 @@ std::string ClusterClient::node_name(NodeId node) const {
 
 std::string ClusterClient::machine_name(NodeId node) const {
   return knows(node) ? cluster_.get()->nodes[node].machine : fmt::format("machine of node {}", node);
+}
+
+void ClusterClient::notify_leader(const pb::Request& request) {
+  constexpr int64_t kFlushMs = 100;
+  const NodeId leader = leader_;
+  if (leader == kNoNode) return;
+  Calls calls(network_, [] {});
+  calls.start(0, leader, request, {.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl});
+  // A command may be about to exit.
+  if (host_ == nullptr && steady_ms() >= leader_late_until_ms_) calls.next_within(kFlushMs);
 }
 
 std::string ClusterClient::ask_leader(const pb::Request& request, const AskOptions& options) {

@@ -17,6 +17,7 @@ struct AskOptions {
   int64_t hold_ms = 0;                  // how long a healthy leader may keep the request before it answers
   std::function<void()> check = [] {};  // called while waiting, and may throw to stop
   bool takes_stand_in = false;  // if the leader is late, a keeper may answer, which knows nothing of safety
+  int* unanswered = nullptr;    // counts the copies of the request that a leader may yet act on
 };
 
 class DirectLines;
@@ -52,6 +53,9 @@ class ClusterClient {
   Message ask(const pb::Request& request, const AskOptions& options = {}) {
     return parse<Message>(ask_leader(request, options));
   }
+
+  // Sends the request once, if a leader is known. It may get lost.
+  void notify_leader(const pb::Request& request);
 
   // Is told what has kept the nodes from leading for a while, as a request goes on waiting. Set it before
   // any client exists.

@@ -18,6 +18,8 @@ unsigned status_of(const std::exception& error) {
     case Fault::kUsage:
     case Fault::kBadInput:
       return 400;
+    case Fault::kForbidden:
+      return 403;
     case Fault::kMissing:
       return 404;
     case Fault::kTaken:

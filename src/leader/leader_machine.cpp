@@ -249,11 +249,7 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
         return record_output_root(context_.records, request.record_output_root(), context_.host.unix_ms());
       });
     case pb::Request::kGetTicket:
-      return answer([&] {
-        pb::Ticket ticket = give_ticket(context_.records);
-        ticket.set_appends(context_.appends.ticket());
-        return ticket;
-      });
+      return answer([&] { return give_ticket(context_.records); });
     case pb::Request::kFindPosts:
       return answer([&] { return context_.appends.find(request.find_posts()); });
     default:

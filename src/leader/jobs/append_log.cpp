@@ -40,8 +40,8 @@ uint64_t AppendLog::ticket() {
 }
 
 pb::PostStates AppendLog::find(const pb::Posts& posts) {
-  catch_up();
   pb::PostStates states;
+  states.set_ticket(ticket());
   for (const pb::Post& post : posts.posts()) {
     pb::PostStates::State& state = *states.add_states();
     const auto found = numbers_.find(post.id());
