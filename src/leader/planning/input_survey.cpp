@@ -16,6 +16,16 @@ bool may_lack_lifted_keys(const RunningJob& job, const pb::JobInput& input) {
          takedowns_in_force(records, table).size() < records.takedowns(table).size();
 }
 
+// Releases up to 0.7.0 stored no list. Their finished sorts are kept, so all that decides on shares must
+// stay.
+pb::FileListing carried_over(pb::FileListing earlier, const pb::FileListing& now) {
+  if (now.fingerprint() != earlier.fingerprint() || now.changes() != earlier.changes())
+    fail(Fault::kBadInput, "an earlier release began it on other files than there are now; submit again");
+  *earlier.mutable_holders() = now.holders();
+  earlier.set_even_shares(true);
+  return earlier;
+}
+
 }  // namespace
 
 InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
@@ -229,16 +239,14 @@ void InputSurvey::store() {
   for (const pb::FileListing& earlier : unproved_) {
     pb::FileListing& listing =
         *(local() ? listed_.at(earlier.node()) : listed_.begin()->second).mutable_listing();
-    if (listing.fingerprint() != earlier.fingerprint() || listing.changes() != earlier.changes())
-      fail(Fault::kBadInput, "an earlier release began it on other files than there are now; submit again");
-    listing.MergeFrom(earlier);
+    listing = carried_over(earlier, listing);
   }
   uint64_t files = 0;
   for (const auto& [node, listed] : std::exchange(listed_, {})) {
     *input_.add_listings() = listed.listing();
     input_.mutable_listings()->rbegin()->set_generation(generation_);
-    // The size decides on stages, and so how splits are numbered. An earlier release may have sorted some.
-    if (!unproved_.empty() || job_.base) input_.mutable_listings()->rbegin()->clear_megabytes();
+    // The size decides on stages, which only a first night has.
+    if (job_.base) input_.mutable_listings()->rbegin()->clear_megabytes();
   }
   for (const pb::FileListing& listing : input_.listings()) files += listing.files();
   for (pb::FileListing& listing : *input_.mutable_listings()) listing.set_sums(files > most_files());

@@ -63,7 +63,8 @@ Listing list_new_files(NodeContext& node, uint64_t job, const pb::SortSplits& co
   if (!command.secret().empty()) files = without_known(node, job, command, files);
   const Shares split(command);
   // A job that release 0.7.0 began keeps the borders that its finished sorts had.
-  if (!command.listing().holders().empty()) files = files.snapped(split.count / kSharesPerNode);
+  if (!command.listing().holders().empty() && !command.listing().even_shares())
+    files = files.snapped(split.count / kSharesPerNode);
   files.check_unchanged(split.numbers, split.count);
   return files;
 }
