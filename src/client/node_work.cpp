@@ -18,7 +18,8 @@ constexpr uint64_t kTest = UINT64_MAX;  // in place of a task
 
 NodeWork::NodeWork(ClusterClient& client, unsigned slots_per_node) : client_(client), slots_(slots_per_node) {
   const ClusterFile cluster = client.cluster();
-  for (const NodeConfig& node : cluster.nodes) workers_.emplace_back().machine = node.machine;
+  for (const NodeConfig& node : cluster.nodes)
+    workers_.push_back({.machine = node.machine, .drained = node.drained});
 }
 
 void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take) {
@@ -71,6 +72,10 @@ bool NodeWork::admit_by(const Test& test, Until until) {
   return passed >= until.machines;
 }
 
+size_t NodeWork::machines() const {
+  return count_machines([](const Worker&) { return true; });
+}
+
 size_t NodeWork::admitted_machines() const {
   return count_machines([](const Worker& worker) { return worker.admission == Admission::kPassed; });
 }
@@ -93,7 +98,7 @@ bool NodeWork::may_work(const Worker& worker) const {
 size_t NodeWork::count_machines(const std::function<bool(const Worker&)>& counts) const {
   std::set<std::string_view> machines;
   for (const Worker& worker : workers_) {
-    if (counts(worker)) machines.insert(worker.machine);
+    if (!worker.drained && counts(worker)) machines.insert(worker.machine);
   }
   return machines.size();
 }

@@ -35,6 +35,9 @@ class NodeWork {
   };
   // From now on, a node gets tasks only once it has passed the test. False if too few machines can.
   bool admit_by(const Test& test, Until until);
+  // Drained machines may work, but count for nothing: they may be the ones that were not moved to a new
+  // mount.
+  size_t machines() const;
   size_t admitted_machines() const;
   // By node. For one that has not answered, an error says why.
   std::vector<Reply> test_replies() const;
@@ -43,6 +46,7 @@ class NodeWork {
   enum class Admission : uint8_t { kUntested, kPassed, kFailed };
   struct Worker {
     std::string machine;
+    bool drained = false;
     bool up = false;
     bool hangs = false;
     Admission admission = Admission::kPassed;

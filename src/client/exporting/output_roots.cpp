@@ -19,23 +19,14 @@ RootSurvey::Filter sees_other_than(const std::string& root) {
   };
 }
 
-size_t count_machines(const ClusterClient& client) {
-  const ClusterFile cluster = client.cluster();
-  std::set<std::string> machines;
-  for (const NodeConfig& node : cluster.nodes) {
-    if (!node.drained) machines.insert(node.machine);
-  }
-  return machines.size();
-}
-
 // What one machine alone sees may be its own disk.
-size_t least_witnesses(const ClusterClient& client) { return std::min<size_t>(2, count_machines(client)); }
+size_t least_witnesses(const NodeWork& work) { return std::min<size_t>(2, work.machines()); }
 
 // A few machines may be those that missed a move, and silence is not agreement: while the right server is
 // away, only the stale ones answer.
-size_t most_machines(const ClusterClient& client, size_t left_out) {
-  const size_t all = count_machines(client);
-  return std::max(least_witnesses(client), ((all - std::min(all, left_out)) / 2) + 1);
+size_t most_machines(const NodeWork& work, size_t left_out) {
+  const size_t all = work.machines();
+  return std::max(least_witnesses(work), ((all - std::min(all, left_out)) / 2) + 1);
 }
 
 // Its identity is 0 if it has no record.
@@ -84,7 +75,7 @@ NamedRoot give_identity(NodeWork& work, const std::string& path, NodeId named,
   step.set_root(path);
   const std::string root = admit_markers(work, step, named);
   step.set_mark(change_mark(work, step, pb::RootStep::PUT_MARK));
-  const size_t least = named == kNoNode ? most_machines(client, 0) : least_witnesses(client);
+  const size_t least = named == kNoNode ? most_machines(work, 0) : least_witnesses(work);
   const RootSurvey survey(work, step, sees_mark, {.machines = least, .all_answer = true});
   const bool is_disputed = named == kNoNode && !survey.nodes(sees_other_than(root)).empty();
   if (is_disputed || !survey.has_enough()) {
@@ -99,10 +90,8 @@ NamedRoot give_identity(NodeWork& work, const std::string& path, NodeId named,
   pb::RecordOutputRoot& record = *request.mutable_record_output_root();
   record.mutable_root()->set_path(root);
   record.mutable_root()->set_identity(step.mark());
-  if (named != kNoNode) {
-    const size_t all = count_machines(client);
-    record.mutable_root()->set_machines_left_out(all - std::min(all, work.admitted_machines()));
-  }
+  if (named != kNoNode)
+    record.mutable_root()->set_machines_left_out(work.machines() - work.admitted_machines());
   record.set_replaces(find_record(before, root).identity());
   const pb::OutputRoot recorded = find_record(client.ask<pb::OutputRootList>(request), root);
   if (recorded.identity() == step.mark()) return {recorded, survey.nodes(sees_mark)};
@@ -133,7 +122,7 @@ pb::Request rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const st
   step.set_target(target);
   *step.mutable_recorded()->add_roots() = root;
   step.set_mark(change_mark(work, step, pb::RootStep::PUT_MARK));
-  const size_t least = most_machines(work.client(), root.machines_left_out());
+  const size_t least = most_machines(work, root.machines_left_out());
   const RootSurvey survey(work, step, sees_mark, {.machines = least, .all_answer = true});
   if (const auto sees_copy = sees_other_than(root.path()); !survey.nodes(sees_copy).empty()) {
     if (!RootSurvey(work, step, sees_mark).has_enough())
