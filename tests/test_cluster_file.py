@@ -147,15 +147,18 @@ def test_a_leader_that_cannot_use_its_secrets_says_so_and_gives_way(make_hosts):
     assert b"other users may read" in hosts.run("cluster", "sync", check=False).stderr
 
 
-def test_a_node_that_was_retired_while_down_and_returns_is_left_out_only_if_someone_says_so(make_cluster):
+def test_a_node_that_was_drained_while_down_is_left_out_only_if_someone_says_so(make_cluster):
     cluster = make_cluster(nodes=5)
     pattern = place(cluster, "keys", [[b"key %d" % node] for node in range(5)])
     cluster.run("submit", "t", "--local", pattern, "--mirror", "before-commit")
     cluster.kill("n4")
-    cluster.run("cluster", "drain", "n4")
-    cluster.up()
+    assert b"still need the files of n4" in cluster.run("cluster", "drain", "n4").stderr
     for verb in ("submit", "merge", "load"):
-        assert b"drain n4 --undo" in cluster.run(verb, "t", "--local", pattern, check=False).stderr
+        done = cluster.run(verb, "t", "--local", pattern, "--patience=1s", check=False)
+        assert done.returncode == 1 and b"n4" in done.stderr
+    cluster.up()
+    cluster.run("submit", "t", "--local", pattern)
+    assert cluster.run("cat", "t").stdout.count(b"\n") == 5
     cluster.run("submit", "t", "--local", pattern, "--nodes", "^n4")
     cluster.run("cluster", "drain", "n4", "--retire")
     cluster.run("submit", "t", "--local", pattern)
@@ -171,6 +174,10 @@ def test_so_is_one_that_an_earlier_release_retired_without_saying_why(make_clust
     cluster.file.write_text(json.dumps(settings))
     cluster.up()
     assert b"drain n3 --undo" in cluster.run("submit", "t", "--local", pattern, check=False).stderr
+    cluster.kill("n3")
+    for verb in ("submit", "merge", "load"):
+        assert b"drain n3 --undo" in cluster.run(verb, "t", "--local", pattern, check=False).stderr
+    cluster.run("submit", "t", "--local", pattern, "--nodes", "^n3")
     cluster.run("cluster", "drain", "n3", "--retire")
     cluster.run("submit", "t", "--local", pattern)
 

@@ -192,7 +192,7 @@ def test_a_retired_node_is_neither_waited_for_nor_counted_as_dead(make_cluster, 
     pattern = place(cluster, "keys", shares)
     if is_gone:
         cluster.kill("n4")
-    said = cluster.run("cluster", "drain", "n4", *([] if is_gone else ["--retire"])).stderr
+    said = cluster.run("cluster", "drain", "n4", "--retire").stderr
     assert b"leaves out its files" in said
     if not is_gone:
         cluster.kill("n4")

@@ -70,7 +70,7 @@ void tell_of_drained(const ClusterFile& before, const ClusterFile& cluster) {
     if (!node.drained && cluster.nodes[cluster.find_node(node.name)].drained)
       tell(
           "{0} is down, so it is now drained. If it returns, run `prefixsort cluster drain --undo "
-          "{0}`. If not, retire it with `prefixsort cluster drain {0}`.",
+          "{0}`. If not, retire it with `prefixsort cluster drain {0} --retire`.",
           node.name);
 }
 
@@ -148,23 +148,18 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   if (undo) return spread_over_racks(path);
   const bool runs = await_drained(cluster, node, [](const std::string& news) { tell("{}", news); });
   // Only now, so that a drain which fails or is cut short takes no keys from later nights.
-  if (retire || (!runs && !cluster.nodes[node].retired)) {
+  if (retire) {
     cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
       if (!file.nodes[node].drained) fail(Fault::kFailed, "the drain of {} has been undone meanwhile", name);
-      if (!std::exchange(file.nodes[node].retired, true) || retire)
-        file.nodes[node].retired_while_down = !retire;
+      file.nodes[node].retired = true;
+      file.nodes[node].retired_while_down = false;
     }));
   }
-  if (!cluster.nodes[node].retired) {
-    tell(
-        "--local jobs still need the files of {}. To end that, run this again with --retire, or once "
-        "it is stopped.",
-        name);
+  if (!cluster.nodes[node].retired || cluster.nodes[node].retired_while_down) {
+    tell("--local jobs still need the files of {}. To end that, run this again with --retire.", name);
   } else {
     tell("{} is retired: from now on, --local input leaves out its files.", name);
   }
-  if (cluster.nodes[node].retired_while_down)
-    tell("Whenever it runs, --local jobs fail until you run this with --undo or --retire.");
   const bool serves_catalog =
       std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0;
   const bool can_be_spared =
@@ -193,9 +188,7 @@ void define_drain(CLI::App& parent) {
   command->add_option("name", *name, "The node")->required();
   CLI::Option* undo = command->add_flag("--undo")->description("Let the node take data and give input again");
   const CLI::Option* retire =
-      command->add_flag("--retire")
-          ->description("Also leave its files out of --local input (default if it is down)")
-          ->excludes(undo);
+      command->add_flag("--retire")->description("Also leave its files out of --local input")->excludes(undo);
   command->callback([name, undo, retire, load_cluster = add_cluster_option(*command)] {
     drain(load_cluster().path, *name, undo->count() > 0, retire->count() > 0);
   });

@@ -294,7 +294,6 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
     request.mutable_exchange_config()->mutable_claim()->set_revision(0);
     const ClusterFile cluster = ClusterFile::parse(
         client_.cluster().path, client_.ask<pb::ConfigExchange>(request).bundle().cluster_file());
-    cluster.refuse_returned(std::string(nodes), [&](NodeId node) { return is_up(status_, node); });
     std::vector<std::string> names;
     for (const NodeConfig& node : cluster.nodes) names.push_back(node.name);
     gather_local(patterns, select_nodes(names, cluster.without_retired(std::string(nodes))));

@@ -300,23 +300,20 @@ std::string ClusterFile::text() const {
 std::string ClusterFile::without_retired(std::string list) const {
   for (const auto name : std::views::split(list, ','))
     if (name.empty() || name.front() != '^') return list;
-  for (const NodeConfig& node : nodes)
-    if (node.retired) list += (list.empty() ? "^" : ",^") + node.name;
-  return list;
-}
-
-void ClusterFile::refuse_returned(const std::string& list, const std::function<bool(NodeId)>& is_up) const {
-  if (without_retired(list) == list) return;
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    const std::string& name = nodes[node].name;
-    if (!nodes[node].retired || !nodes[node].retired_while_down || !is_up(node)) continue;
-    if (fmt::format(",{},", list).find(fmt::format(",^{},", name)) != std::string::npos) continue;
-    fail(Fault::kFailed,
-         "{0} is up, but may have been retired only because it was down: to read its files again, run "
-         "`prefixsort cluster "
-         "drain {0} --undo`; to leave them out, `prefixsort cluster drain {0} --retire`",
-         name);
+  for (const NodeConfig& node : nodes) {
+    if (!node.retired) continue;
+    const bool is_named =
+        fmt::format(",{},", list).find(fmt::format(",^{},", node.name)) != std::string::npos;
+    if (node.retired_while_down && !is_named) {
+      fail(
+          Fault::kFailed,
+          "an earlier release may have retired {0} only because it was down: to read its files again, run "
+          "`prefixsort cluster drain {0} --undo`; to leave them out, `prefixsort cluster drain {0} --retire`",
+          node.name);
+    }
+    list += (list.empty() ? "^" : ",^") + node.name;
   }
+  return list;
 }
 
 NodeId ClusterFile::find_node(const std::string& name) const {

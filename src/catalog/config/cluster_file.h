@@ -34,7 +34,7 @@ struct NodeConfig {
   std::string rack{};               // machines that may fail together; empty if none was given
   bool retired = false;             // drained, and its own files are no longer input
   bool dir_is_relative = false;     // as written, so on each host it counts from that host's folder
-  bool retired_while_down = false;  // so nobody has asked to leave out its files, should it return
+  bool retired_while_down = false;  // by a release up to 0.8.0, which did so unasked
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -83,9 +83,8 @@ struct ClusterFile {
   std::string text() const;                              // as it is stored; throws what `check` does
   void save();                                           // as the next revision
   // A list for `select_nodes` that also leaves out the retired nodes, unless it names those that it wants.
+  // Throws if that would leave out a node which is `retired_while_down`.
   std::string without_retired(std::string list) const;
-  // Throws if that would leave out a node which is up, and was retired only because it was down.
-  void refuse_returned(const std::string& list, const std::function<bool(NodeId)>& is_up) const;
   NodeId find_node(const std::string& name) const;  // throws kUsage
 
   std::optional<size_t> find_member(const std::string& machine) const;

@@ -79,7 +79,6 @@ void JobQueue::check_memory(const pb::Submit& request) {
 
 // A node that is down or drained may have files too, so only the user can leave it out or retire it.
 Ids JobQueue::local_nodes(const pb::JobSpec& spec) const {
-  context_.host.cluster->refuse_returned(spec.nodes(), [&](NodeId node) { return context_.world.up(node); });
   return select_nodes(node_names(context_.world), context_.host.cluster->without_retired(spec.nodes()));
 }
 
