@@ -55,6 +55,10 @@ void LocalSurvey::compare() {
   for (auto& [node, listed] : listings_) {
     pb::FileListing listing = listed.listing();
     listing.clear_names();
+    if (!request_.secret().empty()) {
+      *wanted_[node].mutable_confirm() = listing;
+      *wanted_[node].mutable_patterns() = request_.patterns();
+    }
     *wanted_[nodes_[0]].add_lists() = listing;
     if (node == nodes_[0]) *wanted_[nodes_[1]].add_lists() = listing;
     listed.mutable_listing()->add_holders(nodes_[node == nodes_[0] ? 1 : 0]);

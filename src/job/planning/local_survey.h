@@ -10,7 +10,9 @@ namespace prefixsort {
 // 2. Once all have, every node lists them again, until a round in which no file has left any node. Otherwise
 //    one could have moved from a node that was late to one that was early.
 // 3. One node fetches all lists and compares the identities of all files, so that none is read twice. That
-//    leaves a copy of each list there, and the next node stores a copy of its own.
+//    leaves a copy of each list there, and the next node stores a copy of its own. Files that the base has
+//    will never be opened, so if there is a base, each node also confirms that its files are still as listed.
+//    All lists were then true at one moment, and no file is in two of them in two states.
 class LocalSurvey {
  public:
   // The first of `nodes` compares, and after any failure the next does.

@@ -1,5 +1,6 @@
 #include "node/listing/list_input.h"
 
+#include "input/file_status.h"
 #include "input/listing/file_identity.h"
 #include "input/listing/list_check.h"
 #include "input/listing/settled_listing.h"
@@ -79,6 +80,8 @@ class Lister {
   pb::ListedInput compare() const {
     const auto cluster = node_.cluster.get();
     pb::ListedInput compared;
+    if (request_.has_confirm()) compared.set_unrest(confirm());
+    if (!compared.unrest().empty()) return compared;
     CommonFiles common(node_.store.scratch());
     const auto& lists = request_.lists();
     for (int first = 0; first < lists.size(); first += kListsAtOnce) {
@@ -144,6 +147,27 @@ class Lister {
     held_->value.*which = files;
   }
 
+  std::string describe_loss() const { return node_.name + " has lost the list of its files"; }
+  std::string describe_leaver(const std::string& path) const {
+    return fmt::format("{} left {} while the files were listed", shortened(path), node_.name);
+  }
+
+  // Returns why the nodes must list again, if they must. A file that has changed throws, as for its reader.
+  std::string confirm() const {
+    const std::optional<Listing> files = lists_.find(request_.confirm());
+    if (!files) return describe_loss();
+    const Listing later = lists_.walk(request_.patterns());
+    if (const std::string leaver = find_leaver(*files, later); !leaver.empty())
+      return describe_leaver(leaver);
+    files->join(later, [](const ListedFile* then, const ListedFile* now) {
+      const auto state = [](const ListedFile& file) {
+        return std::tie(file.bytes, file.modified_ns, file.changed_ns, file.etag);
+      };
+      if (then != nullptr && now != nullptr && state(*then) != state(*now)) refuse_changed(then->path);
+    });
+    return "";
+  }
+
   Listing take_view() const {
     Listing view = lists_.walk(request_.patterns());
     hold(&HeldInput::view, view);
@@ -153,8 +177,8 @@ class Lister {
   Listing identify(const Listing& files, const std::optional<Listing>& earlier,
                    pb::ListedInput& listed) const {
     if (const std::string leaver = earlier ? find_leaver(*earlier, files) : ""; !leaver.empty())
-      listed.set_unrest(fmt::format("{} left {} while the files were listed", shortened(leaver), node_.name));
-    if (request_.has_earlier() && !earlier) listed.set_unrest(node_.name + " has lost the list of its files");
+      listed.set_unrest(describe_leaver(leaver));
+    if (request_.has_earlier() && !earlier) listed.set_unrest(describe_loss());
     FileIdentifier identifier(files, request_.with_ends());
     Listing identified = files.derive([&](const TakeFile& take) {
       files.join(earlier.value_or(files), [&](const ListedFile* now, const ListedFile* then) {
@@ -180,7 +204,7 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
   const Lister lister(node, job, request);
   if (request.as_witness()) return lister.witness();
   if (request.has_check()) return lister.check();
-  if (request.lists().empty()) return lister.list();
+  if (request.lists().empty() && !request.has_confirm()) return lister.list();
   try {
     return lister.compare();
   } catch (const Error& error) {
