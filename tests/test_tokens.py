@@ -1,6 +1,7 @@
 """Tokens that have one right over HTTP."""
 
 import json
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -85,6 +86,24 @@ def test_a_writer_cannot_have_a_job_read_the_secrets(cluster):
     assert api.run_job("POST", "/v1/jobs", job)["state"] == "failed"
     job["shared"] = str(cluster.inputs / "keys")
     assert api.run_job("POST", "/v1/jobs", job)["state"] == "committed"
+
+
+def test_no_job_reads_secrets_that_lie_under_an_input_root(make_cluster, tmp_path):
+    credentials = tmp_path / "credentials"
+    cluster = make_cluster(nodes=3, env={"AWS_SHARED_CREDENTIALS_FILE": str(credentials)})
+    token, other_host = cluster.folder / "secrets" / "token", cluster.inputs / "host"
+    shutil.copy(token, cluster.inputs / "moved")
+    (cluster.folder / "link").symlink_to(cluster.inputs / "moved")
+    (cluster.folder / "link").rename(token)
+    credentials.symlink_to(other_host / "aws")
+    for name in ["aws", "cluster.json", "secrets/token", "n9/identity", "n9/agreed/bundle", "n9/secrets/keys"]:
+        (other_host / name).parent.mkdir(parents=True, exist_ok=True)
+        (other_host / name).write_bytes(b"a\n")
+    (cluster.inputs / "link").symlink_to(other_host / "secrets/token")
+    for name in ["moved", "link", "host/aws", "host/secrets/*", "host/n9/agreed/bundle"]:
+        done = cluster.run("submit", "t", "--shared", cluster.inputs / name, check=False)
+        assert done.returncode == 1 and b"among a cluster's secrets" in done.stderr, name
+    cluster.run("submit", "t", "--shared", other_host / "n9/secrets/keys")
 
 
 @pytest.mark.parametrize("is_local", [True, False])

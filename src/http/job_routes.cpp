@@ -124,13 +124,13 @@ void answer_accepted(const ApiCall& call, uint64_t job) {
                           to_text({{"job", job_name(job)}}, -1));
 }
 
-// A job can copy whatever the nodes may read into a table.
+// A job can copy whatever the nodes may read into a table, such as other tables' input, exports and backups.
 void permit_input(const ApiCall& call, pb::InputKind kind) {
   if (call.grant.right == Right::kAll || kind == pb::INPUT_UPLOAD) return;
-  if (kind == pb::INPUT_DATASET) {
-    if (!call.grant.tables.empty()) throw HttpError(403, "only a token for all tables may use a dataset");
-    return;
-  }
+  if (!call.grant.tables.empty())
+    throw HttpError(
+        403, "only a token for all tables may name files or a dataset; PUT the keys to /v1/tables/NAME");
+  if (kind == pb::INPUT_DATASET) return;
   const ClusterFile cluster = call.client.cluster();
   const Roots roots(cluster.input_roots);
   if (roots.contains(cluster.path) || roots.contains(cluster.secrets) ||

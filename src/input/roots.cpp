@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "base/disk_call.h"
@@ -31,6 +32,28 @@ Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind
                                                 : with_slash(std::filesystem::absolute(root)));
   }
   std::ranges::sort(folders_, std::greater(), &std::string::size);
+}
+
+void Roots::keep_secret(const std::vector<Path>& places) {
+  for (const Path& place : places) {
+    std::error_code broken;
+    const Path real = std::filesystem::weakly_canonical(place, broken);
+    secrets_.push_back(with_slash(broken ? place : real));
+  }
+}
+
+// Another host's folders, or a backup of them, may lie on a shared mount. They are known by their layout.
+bool Roots::is_secret(const Path& real) const {
+  constexpr std::array<std::pair<std::string_view, const char*>, 2> kFoldersAndNeighbours = {
+      {{"/secrets/", "/cluster.json"}, {"/agreed/", "/identity"}}};
+  const std::string text = with_slash(real);
+  for (const auto& [folder, neighbour] : kFoldersAndNeighbours) {
+    for (size_t at = 0; (at = text.find(folder, at)) != std::string::npos; ++at) {
+      if (std::error_code ignored; std::filesystem::exists(text.substr(0, at) + neighbour, ignored))
+        return true;
+    }
+  }
+  return std::ranges::any_of(secrets_, [&](const std::string& place) { return text.starts_with(place); });
 }
 
 Roots::Place Roots::place_of(const Path& path) const {
@@ -83,7 +106,11 @@ File Roots::open(const Path& path) const {
   if (pin_descriptor < 0) refuse_unreadable(path);
   const File pin(pin_descriptor, path);
   const Path pinned = fmt::format("/proc/self/fd/{}", pin.descriptor());
-  if (find(std::filesystem::read_symlink(pinned), path, Place::kInside).place != Place::kInside) refuse(path);
+  const Path real = std::filesystem::read_symlink(pinned);
+  if (find(real, path, Place::kInside).place != Place::kInside) refuse(path);
+  if (is_secret(real))
+    fail(Fault::kBadInput, "{} is among a cluster's secrets, which no job may read; narrow the pattern",
+         path.string());
   if (struct stat status{}; ::fstat(pin.descriptor(), &status) != 0 || !S_ISREG(status.st_mode))
     fail(Fault::kBadInput, "{} is not a regular file; narrow the pattern, or pipe it to submit",
          path.string());

@@ -18,12 +18,16 @@ class Roots {
   // `kind` is "input" or "output", for messages.
   explicit Roots(const std::vector<Path>& roots, std::string_view kind = "input");
 
+  // `open` then refuses what is, or lies in, any of these.
+  void keep_secret(const std::vector<Path>& places);
+
   // The path need not exist. One that is above a root may be inside another too.
   Place place_of(const Path& path) const;
   bool contains(const Path& path) const;
   // The innermost one that has this path or URL, ended by a slash.
   std::optional<std::string> root_of(const std::string& path) const;
-  // Opens a regular file inside the roots, even while links are being swapped, or throws kBadInput.
+  // Opens a regular file inside the roots, even while links are being swapped, or throws kBadInput. It
+  // never opens a cluster's secrets.
   File open(const Path& path) const;
   // The same for a path that a user has given: the error does not tell what exists outside.
   File open_named(const Path& path) const;
@@ -37,9 +41,11 @@ class Roots {
     std::optional<std::string> root;  // if it is inside
   };
   Found find(const Path& real, const Path& given, Place enough) const;
+  bool is_secret(const Path& real) const;
 
   std::string kind_;
   std::vector<std::string> folders_;  // URLs or absolute paths, each ended by a slash; longest first
+  std::vector<std::string> secrets_;  // real paths, each ended by a slash
 };
 
 // Throws kBadInput with the reason in errno.

@@ -162,8 +162,9 @@ class Listing::Cursor {
 };
 
 Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots,
-                 const Path& scratch) {
+                 const Path& scratch, const std::vector<Path>& secrets) {
   auto state = std::make_shared<State>(State{Roots(roots), scratch});
+  state->roots.keep_secret(secrets);
   FileSorter sorter(scratch);
   FileSort folders(scratch, FileSort::by_path);
   const auto add_folder = [&](const std::string& path, const struct stat& status) {
@@ -200,8 +201,9 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
 }
 
 Listing Listing::restore(const FileList& stored, const std::vector<Path>& roots, const Path& scratch,
-                         uint64_t copied_by_ns) {
+                         uint64_t copied_by_ns, const std::vector<Path>& secrets) {
   auto state = std::make_shared<State>(State{Roots(roots), scratch, copied_by_ns});
+  state->roots.keep_secret(secrets);
   for (FileList::Reader all(stored, 0, stored.end()); all.next();) state->append(all.file());
   return Listing(std::move(state));
 }

@@ -27,12 +27,13 @@ class Listing {
  public:
   // Patterns are absolute paths, URLs, or lists (see path_list.h). A match that is unreadable or leads
   // outside the roots throws kBadInput; no match at all does not. A million files take a few megabytes of
-  // memory at most: the rest goes to a nameless file in `scratch`.
-  Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots, const Path& scratch);
+  // memory at most: the rest goes to a nameless file in `scratch`. For `secrets`, see Roots::keep_secret.
+  Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots, const Path& scratch,
+          const std::vector<Path>& secrets = {});
   // From the `stored` form of one. If that was made on another node, this one may see copies of the files,
   // with other times of change. Those must not be after `copied_by_ns`.
   static Listing restore(const FileList& stored, const std::vector<Path>& roots, const Path& scratch,
-                         uint64_t copied_by_ns = 0);
+                         uint64_t copied_by_ns = 0, const std::vector<Path>& secrets = {});
 
   uint64_t files() const;
   uint64_t bytes() const;         // on disk

@@ -7,6 +7,19 @@
 #include "protocol/timing.h"
 
 namespace prefixsort {
+namespace {
+
+// Each may be a link into an input root.
+std::vector<Path> secret_places(NodeContext& node) {
+  const auto cluster = node.cluster.get();
+  std::vector<Path> places = {cluster->secrets, cluster->token_file(), cluster->read_only_token_file(),
+                              cluster->key_file()};
+  if (const char* file = ::secure_getenv("AWS_SHARED_CREDENTIALS_FILE"); file != nullptr && *file != '\0')
+    places.push_back(std::filesystem::absolute(file));
+  return places;
+}
+
+}  // namespace
 
 Listing JobLists::walk(const Patterns& patterns) const {
   constexpr std::string_view kMark = "{node}";
@@ -16,7 +29,7 @@ Listing JobLists::walk(const Patterns& patterns) const {
          at += node_.name.size())
       pattern.replace(at, kMark.size(), node_.name);
   }
-  return {own, node_.cluster.get()->input_roots, node_.store.scratch()};
+  return {own, node_.cluster.get()->input_roots, node_.store.scratch(), secret_places(node_)};
 }
 
 uint64_t JobLists::copied_by_ns(const pb::FileListing& fixed) const {
@@ -51,7 +64,7 @@ std::optional<Listing> JobLists::restore(const pb::FileListing& fixed, const Rea
     for (uint64_t page = 0; stored.end() == page * ListStore::kPageBytes; ++page)
       stored.append_bytes(read_page(page));
     Listing files = Listing::restore(stored, node_.cluster.get()->input_roots, node_.store.scratch(),
-                                     copied_by_ns(fixed));
+                                     copied_by_ns(fixed), secret_places(node_));
     if (is_as_fixed(files, fixed)) return files;
   } catch (const Error& error) {
     if (error.fault() == Fault::kUnreachable) throw;
