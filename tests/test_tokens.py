@@ -96,7 +96,7 @@ def test_no_job_reads_secrets_that_lie_under_an_input_root(make_cluster, tmp_pat
     (cluster.folder / "link").symlink_to(cluster.inputs / "moved")
     (cluster.folder / "link").rename(token)
     credentials.symlink_to(other_host / "aws")
-    for name in ["aws", "cluster.json", "secrets/token", "n9/identity", "n9/agreed/bundle", "n9/secrets/keys"]:
+    for name in "aws", "cluster.json", "secrets/token", "n9/identity", "n9/agreed/bundle", "n9/secrets/keys":
         (other_host / name).parent.mkdir(parents=True, exist_ok=True)
         (other_host / name).write_bytes(b"a\n")
     (cluster.inputs / "link").symlink_to(other_host / "secrets/token")

@@ -1,4 +1,4 @@
-"""All nodes see the one file of a `--local` night. On a later night, a line is added to it after some nodes have
+"""All nodes see the one file of a `--local` night. On a later night, a line is added after some nodes have
 listed it for the last time, and before another has. The job must commit each key once, or fail and name the
 file. In the control, the line is added before the job. Variant: `load`."""
 
