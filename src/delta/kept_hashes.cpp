@@ -12,6 +12,7 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kHashesPerRecord = 4096;
+constexpr size_t kHeaderRecordBytes = 1 << 20;
 constexpr std::string_view kLayerMark = "PSHLAYER";
 constexpr size_t kTrailerBytes = sizeof(uint64_t) + kLayerMark.size();
 
@@ -68,7 +69,9 @@ class KeptWriter {
                      {reinterpret_cast<const char*>(sample_.data()), sample_.size() * sizeof(uint64_t)});
     invariant(keys_ == header_.totals().keys(), "every key has a kept hash");
     header_.set_sum(to_bytes(sum_));
-    file_.add_record(Section::kMetadata, header_.SerializeAsString());
+    const std::string header = header_.SerializeAsString();
+    for (size_t at = 0; at < header.size(); at += kHeaderRecordBytes)
+      file_.add_record(Section::kMetadata, std::string_view(header).substr(at, kHeaderRecordBytes));
     file_.finish();
   }
 
@@ -191,7 +194,10 @@ void write_layer(const KeptHashes* replaced, const SourceRuns& runs, const KeyLi
 }
 
 pb::KeptHeader header_of(const KeyFile& layer) {
-  return parse<pb::KeptHeader>(layer.record(Section::kMetadata, 0));
+  std::string header;
+  for (uint64_t at = 0; at < layer.records(Section::kMetadata); ++at)
+    header += layer.record(Section::kMetadata, at);
+  return parse<pb::KeptHeader>(header);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ namespace prefixsort {
 //
 //   order     records of  bucket | added hashes       buckets ascend, and lie between the header's splitters
 //   parts     records of  bucket | removed hashes; and last, the leading words of a sample of the added ones
-//   metadata  a KeptHeader, for all layers so far. Only the first has the splitters
+//   metadata  a KeptHeader in pieces, for all layers so far. Only the first layer has the splitters
 //
 //   hashes = number | hash:16 for each | position and count of each that repeats
 //

@@ -39,8 +39,10 @@ double estimate_file_bytes(const Segment& segment, const std::shared_ptr<const K
     block.add<Padded>(entry);
     ++entries;
     place_bytes += entry.key.size() - entry.lcp + 2;
-    if (place_bytes >= kPlaceBytes) place_bytes = 0;
-    return place_bytes > 0;
+    if (place_bytes < kPlaceBytes) return true;
+    place_bytes = 0;
+    finish_block();  // the next place's first LCP is not with this key
+    return false;
   });
   finish_block();
   const double entry_bytes =

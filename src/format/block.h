@@ -16,7 +16,7 @@ enum class BlockScale : uint8_t {
   kLarge = 32,  // for runs and recovery files, which are read in order
 };
 
-// No block is longer than this, stored or unpacked.
+// No block unpacks to more text. Packed tails may outgrow theirs, so a stored block has a record's limit.
 constexpr size_t kMostBlockBytes = kMaxKeyBytes + (512 << 10);
 
 // The size of the first of some stored blocks that lie end to end. Throws kCorrupt if it is cut short.

@@ -208,7 +208,7 @@ bool StoredBlockCursor::seek_ordinal(uint64_t ordinal) {
 std::string_view StoredBlockCursor::read() {
   const RecordFile& file = index_->file();
   const uint64_t end = block_.offset + block_.bytes;
-  if (block_.bytes > kMostBlockBytes || block_.offset > top_.offset || end > top_.offset)
+  if (block_.bytes > kMaxRecordBytes || block_.offset > top_.offset || end > top_.offset)
     file.fail_damaged("its index does not parse");
   if (block_.offset < buffer_offset_ || end > buffer_end_) {
     // A page lies after its blocks.

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "format/fixed_record.h"
+#include "format/key_file_layout.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
@@ -78,6 +79,8 @@ void IndexedWriter::add_block(const PackedBlock& block, uint64_t offset, std::st
 
 // The block is the last `bytes` of `out`.
 void IndexedWriter::index_block(uint64_t offset, size_t bytes, std::string& out) {
+  if (bytes > key_file_layout::kMaxRecordBytes)
+    fail(Fault::kFailed, "a block of {} bytes is too long for a key file", bytes);
   const uint64_t end_of_last = std::exchange(block_.offset, offset) + block_.bytes;
   block_.bytes = bytes;
   head_.digest = BlockIndex::digest_with(std::string_view(out).substr(out.size() - bytes), head_.digest);

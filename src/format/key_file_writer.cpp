@@ -71,7 +71,8 @@ struct KeyFileWriter::State {
   }
 
   void add_record(size_t list, std::string_view record) {
-    invariant(record.size() <= kMaxRecordBytes, "a record fits its format");
+    if (record.size() > kMaxRecordBytes)
+      fail(Fault::kFailed, "a record of {} bytes is too long for {}", record.size(), medium->path().string());
     const Slot slot{.offset = offset(),
                     .bytes = static_cast<uint32_t>(record.size()),
                     .content_checksum = checksum(record)};

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "base/cpu.h"
+#include "format/key_file_layout.h"
 #include "targets.h"
 
 namespace prefixsort::fuzz {
@@ -38,7 +39,7 @@ void expect(const Entry& found, const Entry& wanted, uint32_t lcp) {
 
 void for_each_entry(BlockIterator keys, std::string_view blocks, const auto& visit) {
   for (; !blocks.empty(); blocks.remove_prefix(verify_block(blocks))) {
-    invariant(size_of_block(blocks) <= kMostBlockBytes, "a block keeps its limit");
+    invariant(size_of_block(blocks) <= key_file_layout::kMaxRecordBytes, "a block keeps its limit");
     keys.load(blocks, keys.entry().key);
     for (bool more = true; more; more = keys.next()) visit(keys);
   }
