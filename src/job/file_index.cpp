@@ -7,7 +7,9 @@ namespace prefixsort {
 void FileIndex::add(NodeId node, const pb::FileInfo& info) {
   OnNode& held = nodes_[node];
   JobFiles& files = jobs_[info.name().job()];
-  const Entry entry{info.bytes(), info.segment().parent().job(), info.segment().parent().id()};
+  const pb::Kind kind = info.name().kind();
+  const Entry entry{info.bytes(), info.segment().parent().job(), info.segment().parent().id(),
+                    kind == pb::KIND_LAYER ? info.segment().has_kept() : kind != pb::KIND_DAMAGED};
   files.count += held.files.contains(to_key(info.name())) ? 0 : 1;
   const uint64_t growth = info.bytes() - std::exchange(held.files[to_key(info.name())], entry).bytes;
   ++version_;

@@ -14,6 +14,7 @@ class FileIndex {
     uint64_t bytes = 0;
     uint64_t parent_job = 0;  // if this copy is a delta
     uint64_t parent_id = 0;
+    bool is_readable = true;  // neither it nor a layer below it is set aside or gone
   };
   using Files = std::map<FileKey, Entry>;
 

@@ -33,6 +33,7 @@ pb::SegmentMetadata essentials(const pb::SegmentMetadata& metadata) {
 }  // namespace
 
 pb::FileInfo abridged(pb::FileInfo info) {
+  if (info.name().kind() == pb::KIND_LAYER) return info;  // which no JobFiles holds
   if (info.has_source()) *info.mutable_source() = essentials(info.source());
   if (info.has_segment()) *info.mutable_segment() = essentials(info.segment());
   return info;

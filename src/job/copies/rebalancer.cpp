@@ -76,11 +76,14 @@ bool Rebalancer::start(const Move& move) {
   return true;
 }
 
-// Copies the next file, or ends the move by giving up one end's copies.
+bool Rebalancer::stands(const Move& move) const {
+  return world_.keeps(move.from) && world_.keeps(move.to) && !tables_.is_in_use(move.job);
+}
+
+// Copies the next file, or goes on to the checks.
 void Rebalancer::step(const Move& move, size_t copied, bool failed) {
-  const bool stands =
-      !failed && world_.keeps(move.from) && world_.keeps(move.to) && !tables_.is_in_use(move.job);
-  if (stands && copied < move.files.size()) {
+  if (failed || !stands(move)) return end(move, move.to);
+  if (copied < move.files.size()) {
     NodeCommand command =
         copy_command(move.files[copied], move.from, move.to, copy_counter(move.files[copied]));
     copying_[to_key(move.files[copied])] = {move.job, move.from};
@@ -95,7 +98,35 @@ void Rebalancer::step(const Move& move, size_t copied, bool failed) {
     };
     return tables_.run(move.job, std::move(command));
   }
-  const NodeId giver = stands ? move.from : move.to;
+  // Both ends have just read theirs.
+  std::vector<PlacedFile> staying;
+  for (const pb::FileName& name : move.files) {
+    for (const NodeId node : index_.holders(name)) {
+      if (node != move.from && node != move.to && world_.keeps(node)) staying.push_back({node, name});
+    }
+  }
+  check(move, std::move(staying));
+}
+
+// Has the next copy read, or ends the move.
+void Rebalancer::check(const Move& move, std::vector<PlacedFile> unchecked) {
+  if (!stands(move)) return end(move, move.to);
+  if (unchecked.empty()) return end(move, move.from);
+  NodeCommand command{.node = unchecked.back().node, .counter = copy_counter(unchecked.back().name)};
+  *command.request.mutable_check_files()->add_names() = unchecked.back().name;
+  unchecked.pop_back();
+  command.settled = [=, this](const Outcome& outcome) {
+    // The leader may not have heard yet that the copy is gone, so both ends keep theirs.
+    if (outcome.error) {
+      next_steps_.emplace_back(std::bind_front(&Rebalancer::end, this, move, kNoNode));
+    } else {
+      next_steps_.emplace_back(std::bind_front(&Rebalancer::check, this, move, unchecked));
+    }
+  };
+  tables_.run(move.job, std::move(command));
+}
+
+void Rebalancer::end(const Move& move, NodeId giver) {
   std::vector<PlacedFile> spare;  // only those that two other machines have
   for (const pb::FileName& name : move.files) {
     in_transit_.erase(to_key(name));

@@ -10,7 +10,8 @@
 namespace prefixsort {
 
 // Moves copies that are not apart, and evens out the nodes' stored bytes. A move makes a third copy of its
-// files, and only then gives up the old one. It keeps nothing that a new leader would need.
+// files, has the one that stays checked, and only then gives up the old one.
+// It keeps nothing that a new leader would need.
 class Rebalancer {
  public:
   // Moves are charged to a job, which names their table or dataset.
@@ -43,7 +44,10 @@ class Rebalancer {
   void plan();
   void yield_to_jobs();
   bool start(const Move& move);
+  bool stands(const Move& move) const;
   void step(const Move& move, size_t copied, bool failed);
+  void check(const Move& move, std::vector<PlacedFile> unchecked);
+  void end(const Move& move, NodeId giver);
 
   const World& world_;
   const FileIndex& index_;

@@ -46,6 +46,12 @@ class RebalancerTest : public testing::Test {
     world_.now_ms += 100;
     rebalancer_.advance(may_start_);
     for (const auto& [job, command] : std::exchange(copies_, {})) {
+      if (command.request.has_check_files()) {
+        Outcome verdict;
+        if (checks_fail_) verdict.error.emplace(Fault::kCorrupt, "it fails its checksum");
+        command.settled(verdict);
+        continue;
+      }
       const FileKey file = to_key(command.request.copy_file().name());
       const pb::FileInfo& info = infos_.at(file);
       ASSERT_EQ(job, kPayer);
@@ -132,6 +138,7 @@ class RebalancerTest : public testing::Test {
   uint64_t moved_bytes_ = 0;
   bool may_start_ = true;
   bool in_use_ = false;
+  bool checks_fail_ = false;
   NodeId full_ = kNoNode;
   unsigned failures_ = 0;
 };
@@ -244,6 +251,17 @@ TEST_F(RebalancerTest, AFullDiskIsTriedEverMoreRarely) {
   full_ = kNoNode;
   pass_minutes(90);
   EXPECT_GT(share_of(8), 0.8);
+}
+
+TEST_F(RebalancerTest, NoCopyIsGivenUpUnlessTheOneThatStaysPassesItsCheck) {
+  set_nodes(4, 2);
+  add_range(0, 1, kMiB);
+  const pb::FileName name = file_name(1, pb::KIND_SEGMENT, ranges_);
+  for (int steps = 0; steps < 1000 && index_.holders(name).size() == 2; ++steps) step();
+  checks_fail_ = true;
+  for (int steps = 0; steps < 5; ++steps) step();
+  EXPECT_TRUE(rebalancer_.in_transit().empty());
+  EXPECT_EQ(index_.holders(name).size(), 3U);
 }
 
 }  // namespace

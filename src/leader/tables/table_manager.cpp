@@ -43,6 +43,14 @@ pb::Report abridged(pb::Report report) {
   return report;
 }
 
+// Only a delta says what it rests on, so a lost one may need any segment of an earlier version.
+bool may_rest_on(const pb::JobRecord& version, const pb::JobRecord& other) {
+  const bool is_forgotten = other.submitted_unix_ms() == 0;
+  return is_forgotten ||
+         (other.state() == pb::JOB_COMMITTED && other.spec().table() == version.spec().table() &&
+          other.version() < version.version());
+}
+
 }  // namespace
 
 // Pins live in the leader's memory, so a new leader gives all readers time to renew theirs.
@@ -181,6 +189,7 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
       if (needed.insert(held).second && has(held)) tend(kept(held), RepairLevel::kReadable, now_ms);
     }
   }
+  salvage_layers();
   // Clearing away calls every node, and should not hold up a last count that a client waits for.
   const bool is_counting = std::ranges::any_of(jobs_.open, [&](uint64_t job) {
     return context_.records.job(job).state() == pb::JOB_COMMITTED && !context_.records.job(job).is_append();
@@ -191,6 +200,30 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   }
   next_clearing_ms_ = now_ms + 250;
   clear_away(needed);
+}
+
+TableManager::Losses TableManager::tables_with_losses() {
+  Losses tables;
+  for (auto& [job, entry] : kept_) {
+    const StoredVersion& version = entry.repairer.subject();
+    if (!version.is_table() || entry.repairer.health().unreadable == 0) continue;
+    const pb::JobRecord*& latest = tables[version.record.spec().table()];
+    if (latest == nullptr || latest->version() < version.record.version()) latest = &version.record;
+  }
+  return tables;
+}
+
+void TableManager::salvage_layers() {
+  if (std::ranges::all_of(context_.files.jobs(), [](const auto& job) { return job.second.damaged.empty(); }))
+    return;
+  const auto losses = tables_with_losses();
+  if (losses.empty()) return;
+  const uint64_t payer = losses.begin()->second->id();
+  for (NodeCommand& command : salvage_.advance()) {
+    kept(payer).recount_due = true;
+    context_.registry.run(payer, std::move(command), scope_, "copy_failed");
+  }
+  has_work_ |= salvage_.is_busy();
 }
 
 // A move of any version counts towards the current one's job.
@@ -490,9 +523,16 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
   // A small merge replaces segments of many jobs. One of them pays for all, so that a node gets one call.
   std::map<uint64_t, std::vector<PlacedFile>> by_payer;
   uint64_t payer = 0;
+  const auto losses = jobs.empty() ? Losses() : tables_with_losses();
   for (const uint64_t job : jobs) {
     invariant(context_.records.job(job).state() > pb::JOB_RUNNING,
               "only an ended job's files are cleared away");
+    if (std::ranges::any_of(losses | std::views::values, [&](const pb::JobRecord* lost) {
+          return may_rest_on(*lost, context_.records.job(job));
+        })) {
+      swept_.erase(job);
+      continue;
+    }
     std::vector<PlacedFile> garbage = list_files(job, context_.files.of_job(job));
     // Files that were set aside, or that an old disk has brought back, may be the last copy of a segment that
     // a live version names.

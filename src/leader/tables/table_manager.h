@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "job/copies/layer_salvage.h"
 #include "job/copies/rebalancer.h"
 #include "job/copies/replica_repairer.h"
 #include "leader/context.h"
@@ -74,6 +75,10 @@ class TableManager {
   void remove(uint64_t job, const std::vector<PlacedFile>& files);
   void tend(Kept& entry, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
   void name_lost_files(Kept& entry);
+  // The tables that have a range which cannot be read, each with the job of its latest such version.
+  using Losses = std::map<std::string, const pb::JobRecord*>;
+  Losses tables_with_losses();
+  void salvage_layers();
   void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
   void tend_all(int64_t now_ms, bool settled);
   void rebalance(int64_t now_ms, bool settled);
@@ -100,6 +105,7 @@ class TableManager {
   int64_t tended_ms_ = 0;
   int64_t rest_until_ms_ = 0;
   Rebalancer rebalancer_;
+  LayerSalvage salvage_{context_.world, context_.files};
   Scope scope_;
   int64_t disturbed_ms_ = 0;  // when a repair or a change of nodes last kept copies from moving
   int64_t last_job_ms_ = 0;

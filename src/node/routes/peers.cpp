@@ -52,7 +52,9 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       answer_on(syncing_, call, [=, this] { return receive_deltas(context_, job, request->store_deltas()); });
       return true;
     case pb::Request::kFindLayer:
-      answer(call, [&] { context_.store.stack_of(to_key(request->find_layer())); });
+      answer_on(syncing_, call, [=, this, charge = call->charge] {
+        vouch_for_layer(context_, charge, request->find_layer());
+      });
       return true;
     case pb::Request::kReadFile:
       answer_on(files_, call, [=, this] { return read_chunk(context_, request->read_file()); });

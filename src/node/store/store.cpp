@@ -57,8 +57,8 @@ std::optional<FileKey> Store::Stored::parent() const {
 pb::FileInfo Store::Stored::listed_info() const {
   pb::FileInfo listed = info;
   *listed.mutable_name() = to_name(listed_as);
-  // The leader looks for the name of a set-aside file that has a digest.
-  if (listed.name().kind() == pb::KIND_DAMAGED && !is_nameless()) {
+  // The leader looks for the name of a set-aside file that has a digest, and takes such a layer for readable.
+  if (!is_readable && !is_nameless()) {
     listed.clear_chunk_digest();
     if (listed.has_segment()) listed.mutable_segment()->clear_kept();
   }

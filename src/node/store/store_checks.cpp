@@ -144,11 +144,10 @@ void Store::check(const pb::FileName& name, bool by_age) {
   bool is_plain = layer->is_readable && layer->info.has_segment();
   // Damage does not end the walk, or a repaired delta could come to rest on a layer that is damaged too.
   std::optional<Error> first_damage;
-  // Each parent is the one that the file above has just named.
+  std::vector<FileKey> done;
   while (layer != nullptr) {
-    const std::optional<FileKey> parent = layer->parent();
-    is_plain &= !parent || layer->info.segment().has_parent_digest();
-    const FileKey checked = layer->key();
+    is_plain &= !layer->parent() || layer->info.segment().has_parent_digest();
+    const FileKey checked = done.emplace_back(layer->key());
     const bool may_skip = by_age && !layer->is_damaged && !withheld_.contains(checked);
     const std::vector<Path> paths = paths_of(*layer);
     lock.unlock();
@@ -157,13 +156,15 @@ void Store::check(const pb::FileName& name, bool by_age) {
       if (!first_damage) first_damage = damage;
     }
     lock.lock();
-    layer = find(version_ == version ? parent : checked);
-    if (layer != nullptr && version_ != version) layer = find(layer->parent());
+    // From the top again, since layers may have been merged or replaced meanwhile.
+    layer = find(key);
+    while (layer != nullptr && std::ranges::count(done, layer->key()) > 0) layer = find(layer->parent());
   }
   if (first_damage) throw Error(*first_damage);
   if (is_plain && version_ == version) return;
-  if (const Stored* top = find(key); top != nullptr && !top->is_readable)
-    fail(Fault::kCorrupt, "{} has been set aside", path_of(*top).string());
+  const Stored* top = find(key);
+  if (top == nullptr) fail(Fault::kMissing, "{} was deleted during its check", path_of(name).string());
+  if (!top->is_readable) fail(Fault::kCorrupt, "{} has been set aside", path_of(*top).string());
   lock.unlock();
   prove(name);
 }

@@ -51,7 +51,14 @@ Store::Store(const Path& folder, const std::string& node_name)
     }
   }
   for (const Path& path : strays) try_to_delete(path);
-  delete_unused_layers();
+  // Only the leader knows whether the delta above a bare layer is lost, and may yet be put back.
+  for (const auto& [key, stored] : files_) {
+    if (!stored.is_removed || !deltas_on(key).empty() || needs_all_layers()) continue;
+    Stored segment = stored;
+    segment.is_removed = false;
+    put(std::move(segment));
+    rename_to_match(files_.at(key));
+  }
   for (auto& [key, stored] : files_) {
     if (stored.is_damaged) rename_to_match(stored);
     if (!stored.parent()) continue;

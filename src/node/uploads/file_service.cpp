@@ -66,14 +66,17 @@ pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& com
   constexpr int kMostSurprises = 3;
   std::set<FileKey> sent;
   std::set<FileKey> misfits;  // the target has other keys under these names
+  std::set<FileKey> sound;    // the target has read these since the last surprise
   for (int surprises = 0;;) {
     const LayerStack stack = node.store.stack_of(to_key(command.name()));
     size_t held = stack.size() - 1;
     const auto serves = [&](const LayerFigures& layer, const LayerFigures& above) {
       // A delta of an old release may not know its parent's digest, and no version vouches for a layer.
       const bool is_in_doubt = misfits.contains(layer.key) || (above.is_old && !layer.is_listed);
-      return (!is_in_doubt || sent.contains(layer.key)) &&
-             has_layer(node, charge, command.target(), layer.key, task);
+      if (is_in_doubt && !sent.contains(layer.key)) return false;
+      if (!sound.contains(layer.key) && has_layer(node, charge, command.target(), layer.key, task))
+        sound.insert(layer.key);
+      return sound.contains(layer.key);
     };
     while (held > 0 && !serves(stack[held - 1], stack[held])) --held;
     pb::CopyFile lower = command;
@@ -84,8 +87,10 @@ pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& com
       if (sent.contains(stack[held].key)) fail_without_parent();  // the target has dropped it again
       copy_file(node, {charge.job, Counter::kMirror}, lower, task);
       sent.insert(stack[held].key);
+      sound.insert(stack[held].key);
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing || ++surprises == kMostSurprises) throw;
+      sound.clear();
       if (held > 0) misfits.insert(stack[held - 1].key);
     }
   }
@@ -127,6 +132,16 @@ pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFil
   const auto copy = node.store.info(command.name()).segment().has_parent() ? copy_delta : copy_file;
   // The target checks what it gets, so the damage that it finds may be here.
   return node.store.check_on_failure(command.name(), [&] { return copy(node, charge, command, task); });
+}
+
+void vouch_for_layer(NodeContext& node, Charge charge, const pb::FileName& layer) {
+  try {
+    // A job has the files that it keeps checked before it commits. Nothing follows a repair or a move.
+    node.store.check(as_kind(layer, pb::KIND_LAYER), charge.counter != Counter::kMirror);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kCorrupt) throw;
+    throw Error(Fault::kMissing, error.what());
+  }
 }
 
 void check_files(NodeContext& node, const pb::CheckFiles& request) {
