@@ -137,5 +137,17 @@ TEST(StoreLayers, OneThatIsSentWaitsForItsDelta) {
   EXPECT_TRUE(store.reads_right(1));
 }
 
+TEST(StoreLayers, OneWhoseDeltaIsGoneAtTheStartIsLeftToTheLeader) {
+  VersionedStore store;
+  store.add_whole(1);
+  store.add_delta(2);
+  store.remove(VersionedStore::name_of(1));
+  std::filesystem::remove(store->path_of(VersionedStore::name_of(2)));
+  store.restart();
+  EXPECT_TRUE(store.reads_right(1));
+  store.remove(VersionedStore::name_of(1));
+  EXPECT_TRUE(store.on_disk().empty());
+}
+
 }  // namespace
 }  // namespace prefixsort
