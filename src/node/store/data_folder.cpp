@@ -12,7 +12,7 @@ namespace prefixsort {
 namespace {
 
 // Raise it with every change to what a folder holds that the last release would misread or destroy.
-constexpr int kFolderVersion = 2;
+constexpr int kFolderVersion = 3;
 
 std::string identity_text(int version, const std::string& node_name) {
   return fmt::format("prefixsort data folder, version {}, of node {}\n", version, node_name);
@@ -46,13 +46,14 @@ File claim_folder(const Path& folder, const std::string& node_name) {
   const Path path = folder / "identity";
   const std::string found = exists(path) ? read_file(path) : "";
   if (found == identity_text(kFolderVersion, node_name)) return lock;
-  const bool is_upgrade = found == identity_text(1, node_name);
-  if (!is_upgrade && exists(path)) {
+  int version = kFolderVersion;
+  while (version > 0 && found != identity_text(version, node_name)) --version;
+  if (version == 0 && exists(path)) {
     fail(Fault::kFailed, "{} belongs to another node or a later version; give {} a folder of its own",
          path.string(), node_name);
   }
   Keeper::reserve_of(folder / "catalog").draw_for([&] {
-    if (is_upgrade && !exists(founding_file(folder)) && has_served(folder))
+    if (version == 1 && !exists(founding_file(folder)) && has_served(folder))
       write_number_file(founding_file(folder), kUnnamedFounding);
     write_file(path, identity_text(kFolderVersion, node_name));
   });

@@ -1,0 +1,26 @@
+"""An earlier release must refuse a folder that it could misread, so a new stored format needs a new version
+of the folder. This sees the records' schemas and the formats' version numbers, but not what a field means."""
+
+import hashlib
+import re
+
+from cluster_fixture import REPOSITORY
+
+SOURCE = REPOSITORY / "src"
+RELEASED = {2: "dd9c0b56caf8091f"}  # the formats of each released version of the folder
+
+
+def stored_formats():
+    schemas = (SOURCE / "protocol/records.proto").read_text() + (SOURCE / "catalog/keeper.proto").read_text()
+    code = "".join(path.read_text() for path in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cpp")])
+    versions = sorted(re.findall(r"\bk(?!Folder|Oldest)\w*Version = \d+", code))
+    return hashlib.sha256(repr([re.sub(r"//.*", "", schemas).split(), versions]).encode()).hexdigest()[:16]
+
+
+def test_a_new_stored_format_has_a_new_folder_version():
+    (version,) = re.findall(r"kFolderVersion = (\d+)", (SOURCE / "node/store/data_folder.cpp").read_text())
+    if int(version) in RELEASED:
+        assert stored_formats() == RELEASED[int(version)], "raise kFolderVersion"
+    else:
+        is_release = "## Unreleased" not in (REPOSITORY / "CHANGELOG.md").read_text()
+        assert not is_release, f"add {version}: {stored_formats()!r} to RELEASED"
