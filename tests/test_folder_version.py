@@ -24,3 +24,10 @@ def test_a_new_stored_format_has_a_new_folder_version():
     else:
         is_release = "## Unreleased" not in (REPOSITORY / "CHANGELOG.md").read_text()
         assert not is_release, f"add {version}: {stored_formats()!r} to RELEASED"
+
+
+def test_a_later_releases_folder_is_refused(cluster):
+    cluster.down()
+    (cluster.folder / "n0/identity").write_text("prefixsort data folder, version 99, of node n0\n")
+    done = cluster.run("node", "--name", "n0", check=False)
+    assert done.returncode == 1 and b"a later release" in done.stderr

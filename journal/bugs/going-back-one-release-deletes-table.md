@@ -6,7 +6,7 @@ Found by a tester, a model. **It is fixed.**
 
 **Cause.** 0.8.0 added layered manifests and left the data folder's version at 2. Only a comment asked for it to be raised.
 
-**Fix.** The version is now 3, and a node marks its folder before it reads or writes anything else there. A test now compares the records' schemas and the formats' version numbers with those that each released version of the folder had. It cannot see a field whose meaning changes.
+**Fix.** The version is now 3, and a node marks its folder before it opens its data or its catalogue. The new case showed that 0.8.0 rewrites `agreed/bundle` before it looks at the version, so a node now looks first of all. A test now compares the records' schemas and the formats' version numbers with those that each released version of the folder had. It cannot see a field whose meaning changes.
 
 **Test.** The cases `going-back-one-release-deletes-table` and `going-back-touches-nothing`, with the real 0.7.0 and 0.8.0, and `tests/test_folder_version.py`.
 

@@ -23,6 +23,7 @@
 #include "cluster/node_start.h"
 #include "cluster/replace.h"
 #include "http/http_server.h"
+#include "node/store/data_folder.h"
 
 namespace prefixsort {
 namespace {
@@ -135,6 +136,7 @@ const Command command([](CLI::App& program) {
     const ClusterFile file = load_cluster();
     const NodeId id = file.find_node(*name);
     prepare_process(file);
+    refuse_later_folder(file.nodes[id].dir);
     secure_config(file);
     AgreedConfig agreed(file, id);
     settle_config(agreed, id);

@@ -2,6 +2,8 @@
 
 #include <sys/file.h>
 
+#include <charconv>
+
 #include "base/error.h"
 #include "catalog/founding.h"
 #include "catalog/keepers/keeper.h"
@@ -14,8 +16,22 @@ namespace {
 // Raise it with every change to what a folder holds that the last release would misread or destroy.
 constexpr int kFolderVersion = 3;
 
+constexpr std::string_view kIdentityStart = "prefixsort data folder, version ";
+
 std::string identity_text(int version, const std::string& node_name) {
-  return fmt::format("prefixsort data folder, version {}, of node {}\n", version, node_name);
+  return fmt::format("{}{}, of node {}\n", kIdentityStart, version, node_name);
+}
+
+std::string read_identity(const Path& folder) {
+  return exists(folder / "identity") ? read_file(folder / "identity") : "";
+}
+
+// Zero if it has none.
+int version_in(std::string_view identity) {
+  int version = 0;
+  if (identity.starts_with(kIdentityStart))
+    std::from_chars(identity.begin() + kIdentityStart.size(), identity.end(), version);
+  return version;
 }
 
 bool has_served(const Path& folder) {
@@ -36,6 +52,12 @@ void sync_names(const Path& folder) {
 
 }  // namespace
 
+void refuse_later_folder(const Path& folder) {
+  if (version_in(read_identity(folder)) > kFolderVersion)
+    fail(Fault::kFailed, "{} has been used by a later release; run that one, or restore a backup",
+         folder.string());
+}
+
 File claim_folder(const Path& folder, const std::string& node_name) {
   make_folder(folder);
   File lock = File::open_for_writing(folder / "lock");
@@ -44,11 +66,10 @@ File claim_folder(const Path& folder, const std::string& node_name) {
   }
   sync_names(folder);
   const Path path = folder / "identity";
-  const std::string found = exists(path) ? read_file(path) : "";
+  const std::string found = read_identity(folder);
   if (found == identity_text(kFolderVersion, node_name)) return lock;
-  int version = kFolderVersion;
-  while (version > 0 && found != identity_text(version, node_name)) --version;
-  if (version == 0 && exists(path)) {
+  const int version = version_in(found);
+  if (exists(path) && (version > kFolderVersion || found != identity_text(version, node_name))) {
     fail(Fault::kFailed, "{} belongs to another node or a later version; give {} a folder of its own",
          path.string(), node_name);
   }
