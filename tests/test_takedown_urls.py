@@ -34,11 +34,12 @@ def table(shared_cluster, request):
         (["HTTPS://www.Example.org:443/A"], [3]),
         (["example.org"], [2]),
         (["example.org/a*"], [3, 4, 5]),
-        (["example.org/a/*"], [4]),
+        (["example.org/a/*"], [3, 4]),
         (["example.org/*", "example.org/a"], [2, 3, 4, 5, 9, 10]),
         (["http://example.org*"], [2, 3, 4, 5, 9, 10]),
         (["example.org:8080/*"], [9]),
         (["*.example.org"], [2, 3, 4, 5, 6, 7, 9, 10]),
+        (["*.www.example.org"], [2, 3, 4, 5, 9, 10]),
         (["*.sub.example.org/*", "straße.de/"], [0, 1, 6, 7]),
     ],
 )
@@ -61,3 +62,11 @@ def test_mistakes_are_named(shared_cluster, table):
         assert done.returncode == 2 and b"no pattern of URLs" in done.stderr, pattern
     said = shared_cluster.run("takedown", "add", table, "--prefix", "http://example.org/").stderr
     assert b"hide 0 keys" in said and b"--url" in said
+
+
+def test_a_pattern_that_would_hide_more_than_it_names_is_refused(shared_cluster, table):
+    paths = ["#!/a/*", "#!/a", "a#*", ".*", "a?z=1&b=*"]
+    for pattern in ["*.www1.org", "www.org/*", *(f"example.org/{path}" for path in paths)]:
+        done = shared_cluster.run("takedown", "add", table, "--url", pattern, check=False)
+        assert done.returncode == 2 and b"--keys" in done.stderr, pattern
+    assert shared_cluster.run("cat", table).stdout == b"".join(LINES)

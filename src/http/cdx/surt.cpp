@@ -44,10 +44,10 @@ std::string escape_in_lower_case(std::string_view plain) {
   return text;
 }
 
-std::vector<std::string_view> split_keeping_empty(std::string_view text, char separator) {
-  std::vector<std::string_view> pieces;
-  for (const auto piece : std::views::split(text, separator)) pieces.emplace_back(piece.begin(), piece.end());
-  return pieces;
+// With the empty ones. A URL may have a million, so they are not listed.
+auto pieces_of(std::string_view text, char separator) {
+  return std::views::split(text, separator) |
+         std::views::transform([](auto piece) { return std::string_view(piece.begin(), piece.end()); });
 }
 
 std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_www = false) {
@@ -63,13 +63,19 @@ std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_ww
     const auto bytes = std::bit_cast<std::array<uint8_t, 4>>(address);
     host = fmt::to_string(fmt::join(bytes, "."));
   }
-  std::vector<std::string> labels;
-  for (const std::string_view label : split(host, '.'))
-    labels.push_back(escape_in_lower_case(to_punycode(label)));
   static const boost::regex www("www\\d*");
-  if (!keeps_www && labels.size() > 1 && labels[0].starts_with("www") && boost::regex_match(labels[0], www))
-    labels.erase(labels.begin());
-  return fmt::to_string(fmt::join(labels.rbegin(), labels.rend(), ","));
+  std::string key;
+  for (std::string_view rest = trimmed(host, "."); !rest.empty();) {
+    const size_t begin = rest.rfind('.') + 1;
+    const std::string label = escape_in_lower_case(to_punycode(rest.substr(begin)));
+    rest = trimmed(rest.substr(0, begin), ".");
+    if (key.empty()) {
+      key = label;
+    } else if (keeps_www || !rest.empty() || !label.starts_with("www") || !boost::regex_match(label, www)) {
+      (key += ',') += label;
+    }
+  }
+  return key;
 }
 
 // pywb's HTTP library escapes those around an IPv6 address.
@@ -91,17 +97,17 @@ std::string without_session(const std::string& text, const boost::regex& session
 
 std::string canonical_path(std::string_view escaped) {
   const std::string plain = unescape_fully(escaped);
-  std::vector<std::string_view> steps;
-  for (const std::string_view step :
-       split_keeping_empty(std::string_view(plain).substr(plain.empty() ? 0 : 1), '/')) {
-    if (step == ".." && !steps.empty()) {
-      steps.pop_back();
+  std::string path;
+  for (const std::string_view step : pieces_of(std::string_view(plain).substr(plain.empty() ? 0 : 1), '/')) {
+    if (step == ".." && !path.empty()) {
+      path.resize(path.rfind('/'));
     } else if (step != ".") {
-      steps.push_back(step);
+      (path += '/') += step;
     }
   }
-  std::erase(steps, "");
-  std::string path = escape_in_lower_case(fmt::format("/{}", fmt::join(steps, "/")));
+  path.erase(std::ranges::unique(path, [](char a, char b) { return a == '/' && b == '/'; }).begin(),
+             path.end());
+  path = "/" + escape_in_lower_case(trimmed(path, "/"));
   static const std::array sessions = {
       boost::regex(R"(^(.*/)\((?:[a-z]\([0-9a-z]{24}\))+\)/([^?]+\.aspx.*)$)"),
       boost::regex(R"(^(.*/)\([0-9a-z]{24}\)/([^?]+\.aspx.*)$)")};
@@ -122,12 +128,17 @@ std::string canonical_query(std::string_view escaped) {
   for (const boost::regex& id : sessions) {
     if (query.find("id") != std::string::npos) query = without_session(query, id);
   }
-  std::vector<std::string_view> arguments = split_keeping_empty(query, '&');
+  auto pieces = pieces_of(query, '&');
+  const auto empty = static_cast<size_t>(std::ranges::count(pieces, std::string_view()));
+  std::vector<std::string_view> arguments;
+  arguments.reserve(static_cast<size_t>(std::ranges::distance(pieces)) - empty);
+  std::ranges::remove_copy(pieces, std::back_inserter(arguments), std::string_view());
+  if (arguments.empty()) return query;
   std::ranges::sort(arguments, {}, [](std::string_view argument) {
     const size_t equals = std::min(argument.find('='), argument.size());
     return std::pair(argument.substr(0, equals), argument.substr(equals));
   });
-  return fmt::to_string(fmt::join(arguments, "&"));
+  return fmt::format("{:&<{}}{}", "", empty, fmt::join(arguments, "&"));
 }
 
 // Takes the scheme off. Without one, and in "example.org:8080/", it is http.
@@ -146,13 +157,7 @@ std::string_view take_until(std::string_view& text, std::string_view ends) {
   return taken;
 }
 
-}  // namespace
-
-std::string java_dns_key(std::string_view host) {
-  return reverse_host(trimmed(host, "/"), false, true) + ")/";
-}
-
-std::string to_surt(std::string_view url, bool folds_all) {
+std::string make_key(std::string_view url, bool folds_all, bool keeps_www) {
   std::string clean(trimmed(url, " \t\r\n\v\f"));
   std::erase_if(clean, [](char byte) { return byte == '\t' || byte == '\r' || byte == '\n'; });
   std::string_view rest = clean;
@@ -169,7 +174,7 @@ std::string to_surt(std::string_view url, bool folds_all) {
     const size_t colon = std::min(host.find(':', host.starts_with('[') ? host.find(']') : 0), host.size());
     std::string_view port = host.substr(colon);
     port.remove_prefix(std::min(port.find_first_not_of(":0"), port.size()));
-    key = reverse_host(trimmed(host.substr(0, colon), "[]"), folds_all);
+    key = reverse_host(trimmed(host.substr(0, colon), "[]"), folds_all, keeps_www);
     const bool is_usual = (scheme == "http" && port == "80") || (scheme == "https" && port == "443");
     if (!port.empty() && !is_usual) key += fmt::format(":{}", port);
   }
@@ -183,6 +188,38 @@ std::string to_surt(std::string_view url, bool folds_all) {
   const std::string query = canonical_query(rest.substr(rest.empty() ? 0 : 1));
   return query.empty() ? key : key + "?" + query;
 }
+
+std::string host_of(const std::string& key) { return key.substr(0, key.find(")/")); }
+
+// A key drops and reorders parts of its URL, so a prefix of keys may stand for far more than the pattern.
+void refuse_wider(std::string_view pattern, const std::string& key, const std::string& whole_host,
+                  const std::optional<std::string>& longer_key) {
+  const std::string host = host_of(key);
+  if (host != whole_host && host.find(',') == std::string::npos) {
+    fail(Fault::kUsage,
+         "'{}' would hide other sites, since keys drop a leading www and its digits, which leaves '{})/'. "
+         "Name "
+         "that site's lines with --keys, and its subdomains with --prefix '{},'",
+         pattern, host, whole_host);
+  }
+  if (pattern.find("#!") != std::string_view::npos || pattern.find("#/") != std::string_view::npos ||
+      (longer_key && host_of(*longer_key) == host && *longer_key != key + '~')) {
+    fail(Fault::kUsage,
+         "no prefix of keys stands for just '{}', since keys drop what follows a #, resolve dots and sort a "
+         "query; its key is '{}'. Use --prefix or --keys",
+         pattern, key);
+  }
+}
+
+}  // namespace
+
+std::string java_dns_key(std::string_view host) {
+  return reverse_host(trimmed(host, "/"), false, true) + ")/";
+}
+
+std::string to_surt(std::string_view url, bool folds_all) { return make_key(url, folds_all, false); }
+
+std::string to_surt_with_www(std::string_view url) { return make_key(url, false, true); }
 
 std::string to_surt_prefix(std::string_view url, bool folds_all) {
   std::string key = to_surt(url, folds_all);
@@ -199,14 +236,26 @@ std::set<std::string> prefixes_of_urls(std::string_view pattern) {
   std::set<std::string> prefixes;
   for (const bool folds_all : {false, true}) {
     const std::string key = is_prefix ? to_surt_prefix(url, folds_all) : to_surt(url, folds_all);
-    const std::string host = key.substr(0, key.find(")/"));
+    const std::string host = host_of(key);
     const bool is_host = (is_domain || is_prefix) && key == host + ")/";
     if (host.ends_with(':') || host.find('*') != std::string::npos || (is_domain && !is_host))
       fail(Fault::kUsage, "'{}' is no pattern of URLs; write example.org/a, example.org/a/* or *.example.org",
            pattern);
-    prefixes.insert(is_domain || is_prefix ? key : key + " ");
+    const std::string whole_host = host_of(make_key(url, folds_all, true));
+    refuse_wider(pattern, key, whole_host,
+                 is_prefix ? std::optional(to_surt(std::string(url) + '~', folds_all)) : std::nullopt);
+    if (!is_domain && !is_prefix) {
+      prefixes.insert(key + " ");
+      if (key.find('?') == std::string::npos) prefixes.insert(key + "?__wb_method=");  // its POST requests
+      continue;
+    }
+    prefixes.insert(key);
+    // The key of a folder's own page has lost the last slash.
+    const std::string page = key.substr(0, key.size() - 1);
+    if (!is_host && key.ends_with('/') && key.find('?') == std::string::npos)
+      prefixes.insert({page + " ", page + "?"});
     if (is_host && host.find(':') == std::string::npos) prefixes.insert(host + ":");
-    if (is_domain) prefixes.insert(host + ",");
+    if (is_domain) prefixes.insert({whole_host + ",", whole_host + ")/"});
   }
   return prefixes;
 }
