@@ -141,3 +141,21 @@ def test_a_capture_that_is_deleted_while_taken_down_stays_deleted(collection, sh
     assert collection.post(POSTED.splitlines()[1], "/delete") == b"Deleted 1 records\n"
     shared_cluster.run("takedown", "lift", tmp_path.name, "1")
     assert collection.years() == [2009, 2020]
+
+
+def test_delete_takes_only_what_a_line_names_and_counts_that(collection):
+    rests = ['"filename": "my crawl.gz", "offset": "007"', '"status": "200"', '"status": "301"']
+    collection.post("".join(f'- 2022 {{"url": "http://other.org/", {rest}}}\n' for rest in rests))
+    lines = collection.query(url="other.org").splitlines()
+    collection.post(lines[0][:-3], "/delete?recanonicalize=0", status=400)
+    while lines:
+        assert collection.post(line := lines.pop(0), "/delete") == b"Deleted 1 records\n"
+        assert collection.query(url="other.org").splitlines() == lines
+    assert collection.post(line, "/delete") == b"Deleted 0 records\n"
+
+
+def test_a_domain_has_its_ports_and_no_other_hosts_in_either_order(collection):
+    hosts = {2001: "example-a.org", 2002: "example9.org", 2003: "example.org:81", 2004: "examples.org"}
+    collection.post("".join(f'- {year} {{"url": "http://{host}/"}}\n' for year, host in hosts.items()))
+    assert collection.years("*.example.org") == [2005, 2009, 2020, 2021, 2003]
+    assert collection.years("*.example.org", sort="reverse") == [2003, 2021, 2020, 2009, 2005]

@@ -173,8 +173,8 @@ def test_the_number_of_pages_does_not_betray_a_hidden_key(nodes, name):
     take_down(nodes, name, "--prefix=org,a)/0", "--keys=-", listed=keys[-1:])
     for hidden in "a.org/0*", "a.org/007*", "a.org/29999":
         assert ask(f"{hidden}&showNumPages=true") == ask("a.org/absent&showNumPages=true")
-    assert json.loads(ask("a.org/*&showNumPages=true"))["pages"] == 7
-    assert b"".join(ask(f"a.org/*&page={page}") for page in range(7)) == as_lines(keys[10_000:-1])
+    assert json.loads(ask("a.org/*&showNumPages=true"))["pages"] == 10
+    assert b"".join(ask(f"a.org/*&page={page}") for page in range(10)) == as_lines(keys[10_000:-1])
 
 
 def test_the_nodes_own_protocol_refuses_the_read_only_token(nodes, name, tmp_path):

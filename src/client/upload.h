@@ -44,6 +44,7 @@ class Upload {
 
   // If any of these throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
+  void store_removals(const RemovalLists& lists, const UploadOptions& options);  // if it began without any
   void store_lines(const LineBatches& batches, const UploadOptions& options);
   // Stores regular files, but for those that the table's current version, or the dataset, holds already.
   void store_files(const std::vector<FixedFile>& inputs, UploadOptions options);
@@ -59,7 +60,6 @@ class Upload {
 
  private:
   void check() const;
-  void store_removals(const RemovalLists& lists, const UploadOptions& options);
   void store_chunks_of(const ChunkSource& chunks, const UploadOptions& options);
   void run_or_fail(const std::function<void()>& step);
   // Calls `offer` until the leader finds no chunk on one machine, and copies those that it does find.

@@ -51,6 +51,15 @@ uint64_t parse_number(std::string_view what, std::string_view text) {
   return number;
 }
 
+bool has_parameter(std::string_view target, std::string_view name) {
+  const std::string_view query = target.substr(std::min(target.find('?'), target.size()));
+  const size_t alt_url = std::min(query.find("&alt_url="), query.size());
+  const std::string_view after = query.substr(std::clamp(query.rfind("&closest="), alt_url, query.size()));
+  const std::string later = fmt::format("&{}=", name);
+  return query.starts_with(fmt::format("?{}=", name)) || query.find(later) < alt_url ||
+         after.find(later) != std::string_view::npos;
+}
+
 Target::Target(std::string_view text) {
   // A proxy may send the whole URL.
   if (const size_t slashes = text.find("://"); !text.starts_with('/') && slashes != std::string_view::npos)

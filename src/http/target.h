@@ -11,6 +11,9 @@ namespace prefixsort {
 // Throws kUsage, naming `what`, unless the text is a whole number.
 uint64_t parse_number(std::string_view what, std::string_view text);
 
+// Works on a target that does not parse, too.
+bool has_parameter(std::string_view target, std::string_view name);
+
 // A request's path and query, with percent escapes undone. Mistakes throw kUsage.
 // Every connection may have one, token or not, so it keeps no list of parameters. The text must outlive it.
 class Target {

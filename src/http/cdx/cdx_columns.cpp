@@ -104,7 +104,7 @@ bool may_be_type(std::string_view text) {
 bool has_key(std::string_view url, std::string_view urlkey) {
   constexpr size_t kMostBytes = 16 << 10;
   try {
-    return url.size() <= kMostBytes && to_surt(url) == urlkey;
+    return url.size() <= kMostBytes && (to_surt(url) == urlkey || to_surt_with_www(url) == urlkey);
   } catch (const Error&) {
     return false;  // it can be given none
   }

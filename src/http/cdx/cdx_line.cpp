@@ -130,7 +130,8 @@ std::optional<std::string_view> CdxLine::field(std::string_view name) const {
     if (found == all.end() && pywb_name(name) == pywbs)
       found = std::ranges::find(all, name == pywbs ? waybacks : pywbs, &CdxField::name);
   }
-  return found == all.end() ? std::nullopt : std::optional(found->value);
+  if (found == all.end() || (!found->is_string && found->value == "null")) return std::nullopt;
+  return found->value;
 }
 
 bool CdxLine::is_understood() const {
@@ -148,11 +149,13 @@ std::optional<std::string_view> CdxLine::certain_field(std::string_view name) co
          "it as stored, or index it again without spaces in its values: {}",
          name, text_.substr(0, kShownBytes));
   }
+  if (!value) check_can_have(name);
   return value;
 }
 
 void CdxLine::check_can_have(std::string_view name) const {
-  if (name == "rest" || field(name)) return;
+  // Clients ask for the request of any capture, whatever its index is.
+  if (name == "rest" || name == "method" || name == "requestBody" || field(name)) return;
   if (!is_cdxj() && std::ranges::count(cdx_column_names(), pywb_name(name)) == 0) {
     fail(Fault::kUsage, "CDX lines have no field '{}', but urlkey, timestamp, {}", name,
          fmt::join(cdx_column_names(), ", "));
@@ -164,6 +167,14 @@ void CdxLine::set_field(std::string_view name, std::string_view value) {
   const auto found = std::ranges::find(fields_, name, &CdxField::name);
   const CdxField field{keep(std::string(name)), keep(std::string(value))};
   (found == fields_.end() ? fields_.emplace_back() : *found) = field;
+}
+
+void check_escapes(const CdxLine& line) {
+  constexpr int kMostEscapes = 128 << 10;
+  const auto is_escaped = [](char byte) { return static_cast<uint8_t>(byte - ' ') > '~' - ' '; };
+  if (line.text().size() > kMostEscapes && std::ranges::count_if(line.text(), is_escaped) > kMostEscapes)
+    fail(Fault::kUsage, "a line has over {} bytes that are not printable ASCII; ask for it as stored",
+         kMostEscapes);
 }
 
 void add_json(std::string& out, std::string_view text, bool is_string, bool in_ascii) {

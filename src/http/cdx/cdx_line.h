@@ -26,9 +26,10 @@ class CdxLine {
   // All fields that can be told, by pywb's names. Unless the line is understood in full, all that follows its
   // timestamp is the field "rest". The first two are "urlkey" and "timestamp".
   std::span<const CdxField> fields() const;
-  // Also by wayback's names.
+  // Also by wayback's names. JSON's null counts as absent.
   std::optional<std::string_view> field(std::string_view name) const;
-  // The same, but throws kUsage if the field may lie in a part of the line that is not understood.
+  // The same, but throws kUsage if the field may lie in a part of the line that is not understood, or
+  // as `check_can_have` does.
   std::optional<std::string_view> certain_field(std::string_view name) const;
   bool is_understood() const;
   // Throws kUsage if this is a CDX line, and no such line has the field.
@@ -49,6 +50,8 @@ class CdxLine {
   mutable std::forward_list<std::string> kept_;  // names and values that are not in the text
 };
 
+// Throws kUsage if the line has too many bytes for which JSON takes six.
+void check_escapes(const CdxLine& line);
 // A field's name or value. Bytes that are not UTF-8 become U+FFFD.
 void add_json(std::string& out, std::string_view text, bool is_string = true, bool in_ascii = false);
 // One line of JSON in ASCII, as pywb writes it. Its clients would take other bytes for Latin-1, and some of

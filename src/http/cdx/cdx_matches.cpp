@@ -9,7 +9,30 @@ std::optional<std::string> key_after_prefix(const std::string& prefix) {
   return bounds.to;
 }
 
+bool visit_all(auto&& cursor, const std::function<bool(const Entry&)>& visit) {
+  while (cursor.next())
+    if (!visit(cursor.entry())) return false;
+  return true;
+}
+
 }  // namespace
+
+CdxMatches::CdxMatches(TableSet& tables, const CdxQuery& query, std::function<void(uint64_t)> count_read)
+    : tables_(tables),
+      query_(query),
+      count_read_(std::move(count_read)),
+      skipped_prefixes_(query.foreign_prefixes()) {
+  // Each jump costs a call, so of the other prefixes only those that a step ends in are skipped.
+  constexpr size_t kMostJumps = 16;
+  const KeyList& prefixes = tables_.head().taken_down().prefixes;
+  const std::string& from = query_.bounds().from;
+  const size_t first = prefixes.count_while(
+      [&](std::string_view prefix) { return prefix < from && !from.starts_with(prefix); });
+  for (size_t at = first; at < std::min(first + kMostJumps, prefixes.size()); ++at) {
+    if (query_.bounds().to && prefixes.key(at) >= query_.bounds().to) break;
+    skipped_prefixes_.insert(prefixes.key(at));
+  }
+}
 
 bool CdxMatches::is_worth_seeking() {
   constexpr size_t kFewBytes = 32 << 10;
@@ -53,7 +76,7 @@ std::optional<std::string> CdxMatches::step(std::string key, int64_t lines) {
     if (!at || *at <= wanted.from || (wanted.to && at >= wanted.to)) break;
     const size_t before = prefixes.count_while([&](std::string_view prefix) { return prefix <= at; });
     if (before == 0 || !at->starts_with(prefixes.key(before - 1))) return at;
-    const std::string& prefix = *hidden_prefixes_.insert(prefixes.key(before - 1)).first;
+    const std::string& prefix = *skipped_prefixes_.insert(prefixes.key(before - 1)).first;
     at = lines < 0 ? prefix : key_after_prefix(prefix);
   }
   return std::nullopt;
@@ -62,6 +85,7 @@ std::optional<std::string> CdxMatches::step(std::string key, int64_t lines) {
 void CdxMatches::scan(const Stretch& stretch, const Take& take) {
   collapser_ = query_.collapser();
   RevisitResolver resolver;
+  if (query_.resolves_revisits()) catch_up(resolver);
   ResumeKey start = query_.window().start;
   bool wants_more = true;
   read({stretch.lead_in, stretch.bounds.to}, [&](const Entry& entry) {
@@ -73,6 +97,7 @@ void CdxMatches::scan(const Stretch& stretch, const Take& take) {
     const uint64_t count = entry.count - resumed_copies_;
     // First, as in pywb, so that filters see what the answer shows.
     if (query_.resolves_revisits()) resolver.resolve(line);
+    if (query_.variant().reword) query_.variant().reword(line);
     if (count == 0 || !query_.matches(line)) return true;
     const uint64_t kept = collapser_.kept(line, count);
     return wants_more = kept == 0 || leads_in || take(line, kept);
@@ -80,26 +105,45 @@ void CdxMatches::scan(const Stretch& stretch, const Take& take) {
   if (wants_more) start.check_passed();
 }
 
-void CdxMatches::read(KeyBounds bounds, const std::function<bool(const Entry&)>& visit) {
-  const auto visit_all = [&](auto&& cursor) {
-    while (cursor.next())
-      if (!visit(cursor.entry())) return false;
-    return true;
-  };
+void CdxMatches::catch_up(RevisitResolver& resolver) {
+  std::string end = query_.bounds().from;
+  if (page_) {
+    read({}, [&](const Entry& entry) {
+      end = entry.key;
+      return false;
+    });
+  }
+  if (end <= query_.scope().from) return;
+  // From the first capture of a URL, since its revisits keep an original in mind however far back it is.
+  const std::string before = tables_.step(end, -RevisitResolver::kMostLines).value_or("");
+  read_tables({std::max(query_.scope().from, std::string(CdxLine(before).urlkey())), end},
+              [&](const Entry& entry) {
+                const CdxLine line(entry.key);
+                count_read_(line.text().size());
+                resolver.remember(line);
+                return true;
+              });
+}
+
+void CdxMatches::read(KeyBounds bounds, const Visit& visit) {
   if (few_) {
     for (const auto& [line, count] : *few_)
       if (!visit({line, 0, count})) return;
   } else if (page_) {
-    page_->slices.empty() ? visit_all(TableSet::Cursor(tables_, page_->bounds))
-                          : visit_all(TableCursor(tables_.head(), *page_));
+    page_->slices.empty() ? visit_all(TableSet::Cursor(tables_, page_->bounds), visit)
+                          : visit_all(TableCursor(tables_.head(), *page_), visit);
   } else {
-    for (const std::string& prefix : hidden_prefixes_) {
-      if (bounds.to && prefix >= *bounds.to) break;
-      if (prefix > bounds.from && !visit_all(TableSet::Cursor(tables_, {bounds.from, prefix}))) return;
-      bounds.from = std::max(bounds.from, key_after_prefix(prefix).value_or(prefix));
-    }
-    visit_all(TableSet::Cursor(tables_, bounds));
+    read_tables(std::move(bounds), visit);
   }
+}
+
+void CdxMatches::read_tables(KeyBounds bounds, const Visit& visit) {
+  for (const std::string& prefix : skipped_prefixes_) {
+    if (bounds.to && prefix >= *bounds.to) break;
+    if (prefix > bounds.from && !visit_all(TableSet::Cursor(tables_, {bounds.from, prefix}), visit)) return;
+    bounds.from = std::max(bounds.from, key_after_prefix(prefix).value_or(prefix));
+  }
+  visit_all(TableSet::Cursor(tables_, bounds), visit);
 }
 
 }  // namespace prefixsort

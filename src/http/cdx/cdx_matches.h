@@ -9,8 +9,7 @@ namespace prefixsort {
 class CdxMatches {
  public:
   // `count_read` gets the bytes of all lines that are read.
-  CdxMatches(TableSet& tables, const CdxQuery& query, std::function<void(uint64_t)> count_read)
-      : tables_(tables), query_(query), count_read_(std::move(count_read)) {}
+  CdxMatches(TableSet& tables, const CdxQuery& query, std::function<void(uint64_t)> count_read);
 
   // From now on only this page counts, and it is read whole.
   void keep_page(ReadOptions page) { page_ = std::move(page); }
@@ -35,14 +34,19 @@ class CdxMatches {
   uint64_t resumed_copies() const { return resumed_copies_; }
 
  private:
-  void read(KeyBounds bounds, const std::function<bool(const Entry&)>& visit);
+  using Visit = std::function<bool(const Entry&)>;
+  // Only the page, or the few lines, if there are such.
+  void read(KeyBounds bounds, const Visit& visit);
+  void read_tables(KeyBounds bounds, const Visit& visit);
+  // Shows it what precedes a page or a resume key.
+  void catch_up(RevisitResolver& resolver);
 
   TableSet& tables_;
   const CdxQuery& query_;
   std::function<void(uint64_t)> count_read_;
   std::optional<ReadOptions> page_;
   std::optional<std::vector<std::pair<std::string, uint64_t>>> few_;
-  std::set<std::string> hidden_prefixes_;  // that steps have ended in, so they may be long, and are not read
+  std::set<std::string> skipped_prefixes_;  // taken down or of other hosts, and not read
   CdxCollapser collapser_;
   uint64_t resumed_copies_ = 0;
   int64_t lead_in_credit_ = 64 << 10;  // each line within a stretch earns one

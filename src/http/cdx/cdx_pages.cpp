@@ -3,16 +3,12 @@
 namespace prefixsort {
 namespace {
 
-// Drops the spans in which all keys are taken down, and returns where to start in the first of the others.
-std::string skip_hidden(OpenTable& table, const HiddenKeys& taken_down, const KeyBounds& bounds,
-                        std::vector<OrdinalSpan>& spans) {
-  if (taken_down.empty()) return bounds.from;
-  for (HiddenKeyMatcher hidden(taken_down, bounds.from); !spans.empty(); spans.erase(spans.begin())) {
-    for (TableCursor keys(table, {.slices = {spans.front()}, .bounds = bounds, .as_stored = true});
-         keys.next();)
-      if (!hidden.matches(keys.entry().key)) return std::string(keys.entry().key);
-  }
-  return {};
+bool shows_any(OpenTable& table, const HiddenKeys& taken_down, const KeyBounds& bounds) {
+  HiddenKeyMatcher hidden(taken_down, bounds.from);
+  for (TableCursor keys(table, {.slices = table.everything(), .bounds = bounds, .as_stored = true});
+       keys.next();)
+    if (!hidden.matches(keys.entry().key)) return true;
+  return false;
 }
 
 }  // namespace
@@ -21,9 +17,9 @@ CdxPages::CdxPages(TableSet& tables, const KeyBounds& bounds, uint64_t page_bloc
     : bounds_(bounds), page_lines_(page_blocks * kBlockLines) {
   if (bounds.is_empty()) return;
   for (TableSet::Member* one : tables.members()) {
-    std::vector<OrdinalSpan> spans = one->table.everything();
-    const std::string from = skip_hidden(one->table, tables.head().taken_down(), bounds, spans);
-    TableSeeker::Trimmed lines = one->seeker.trim(std::move(spans), {from, bounds.to});
+    const HiddenKeys& taken_down = tables.head().taken_down();
+    if (!taken_down.empty() && !shows_any(one->table, taken_down, bounds)) continue;
+    TableSeeker::Trimmed lines = one->seeker.trim(one->table.everything(), bounds);
     if (lines.keys <= lines_) continue;
     lines_ = lines.keys;
     spans_ = std::move(lines.spans);

@@ -5,9 +5,9 @@
 namespace prefixsort {
 
 // The lines within some bounds, cut into pages by their ordinals. Finding a page reads none before it.
-// They start at the first line that is not taken down. Otherwise a client could spell out a hidden key, by
-// asking which of ever longer prefixes still have a page. A view's pages end at the keys where those of its
-// largest table do.
+// Lines that are taken down count too, so that no takedown shifts them. If all are, there are no pages, or a
+// client could spell out a hidden key, by asking which of ever longer prefixes still have a page. A view's
+// pages end at the keys where those of its largest table do.
 class CdxPages {
  public:
   static constexpr uint64_t kBlockLines = 3000;  // as in ZipNum, which clients assume

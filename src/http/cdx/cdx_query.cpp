@@ -35,21 +35,22 @@ std::string timestamp_option(const Target& target, const std::string& name) {
 
 // pywb's key for a form leaves out line ends, tabs and trailing spaces, but its request has them escaped,
 // just as it has the escapes in a JSON body, which the key keeps.
-std::string without_white_space(const std::string& url) {
-  static const boost::regex breaks("%0[9AD]", boost::regex::icase);
-  std::string rest = boost::regex_replace(url, breaks, "");
-  while (rest.ends_with("%20") || rest.ends_with("%0B") || rest.ends_with("%0C"))
-    rest.resize(rest.size() - 3);
-  return rest;
-}
-
-// JSON takes six bytes for each.
-void check_escapes(const CdxLine& line) {
-  constexpr int kMostEscapes = 128 << 10;
-  const auto is_escaped = [](char byte) { return static_cast<uint8_t>(byte - ' ') > '~' - ' '; };
-  if (line.text().size() > kMostEscapes && std::ranges::count_if(line.text(), is_escaped) > kMostEscapes)
-    fail(Fault::kUsage, "a line has over {} bytes that are not printable ASCII; ask for it as stored",
-         kMostEscapes);
+std::vector<std::string> keys_of_form(const std::string& url) {
+  static const std::array breaks = {boost::regex("%0D%0A", boost::regex::icase),  // as browsers send them
+                                    boost::regex("%0[9AD]", boost::regex::icase)};
+  std::vector<std::string> keys = {to_surt(url)};
+  const auto add = [&](const std::string& rest) {
+    if (rest.size() == url.size()) return;
+    if (std::string key = to_surt(rest); std::ranges::count(keys, key) == 0) keys.push_back(std::move(key));
+  };
+  for (const boost::regex& dropped : breaks) {
+    std::string rest = boost::regex_replace(url, dropped, "");
+    add(rest);
+    while (rest.ends_with("%20") || rest.ends_with("%0B") || rest.ends_with("%0C"))
+      rest.resize(rest.size() - 3);
+    add(rest);
+  }
+  return keys;
 }
 
 }  // namespace
@@ -61,14 +62,16 @@ std::vector<std::string_view> CdxQuery::parameters() {
       ' ');
 }
 
-CdxQuery::CdxQuery(const Target& target, bool takes_other_key)
-    : from_(timestamp_option(target, "from")),
+CdxQuery::CdxQuery(const Target& target, CdxVariant variant, size_t attempt)
+    : variant_(std::move(variant)),
+      from_(timestamp_option(target, "from")),
       to_(timestamp_option(target, "to")),
       resolves_revisits_(target.flag("resolveRevisits")),
       gzip_(target.flag("gzip")) {
   // A capture that has no milliseconds is at their start.
   while (from_.size() > kSecondsDigits && from_.ends_with('0')) from_.pop_back();
-  take_scope(target, takes_other_key);
+  take_scope(target, attempt);
+  scope_from_ = bounds_.from;
   take_order(target);
   take_window(target);
   take_collapses(target);
@@ -77,7 +80,7 @@ CdxQuery::CdxQuery(const Target& target, bool takes_other_key)
     filters_.emplace_back(filter, window_.shows_resume_key);
 }
 
-void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
+void CdxQuery::take_scope(const Target& target, size_t attempt) {
   const bool has_body = !option(target, "alt_url").empty();
   const std::string text = option(target, has_body ? "alt_url" : "url");
   std::string_view url = text;
@@ -96,28 +99,33 @@ void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
   std::string key = to_surt(url);
   // Python, and so pywb, writes "straße" as "strasse". Browsers do not.
   const std::string folded = to_surt(url, true);
-  if (folded != key) usual_prefix_ = key.substr(0, key.find(")/"));
-  if (usual_prefix_ && takes_other_key) key = folded;
+  const bool may_fold = folded != key;
+  if (may_fold && attempt > 0) key = folded;
   const std::string host = key.substr(0, key.find(")/"));
+  if (may_fold && attempt == 0) usual_prefix_ = host;
   if (type.empty() || type == "exact") {
     // Java indexers give a DNS record the key of its host's home page.
     const bool is_dns = key.starts_with("dns:");
-    const std::string other = is_dns ? java_dns_key(url.substr(url.find(':') + 1))
-                                     : (has_body ? to_surt(without_white_space(text)) : key);
-    if (other != key && !usual_prefix_) {
-      usual_prefix_ = key + " ";
-      if (takes_other_key) key = other;
+    if ((is_dns || has_body) && !may_fold) {
+      const std::vector<std::string> keys =
+          is_dns ? std::vector{key, java_dns_key(url.substr(url.find(':') + 1))} : keys_of_form(text);
+      key = keys.at(attempt);
+      if (attempt + 1 < keys.size()) usual_prefix_ = key + " ";
     }
-    if (takes_other_key && is_dns) filters_.emplace_back("~url:[Dd][Nn][Ss]:", false);
+    if (attempt > 0 && is_dns) filters_.emplace_back("~url:[Dd][Nn][Ss]:", false);
     bounds_.from = key + " " + from_;
     if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
     bounds_.keep_prefix(url_prefix_.emplace(key + " "));
   } else if (type == "prefix") {
-    bounds_.keep_prefix(to_surt_prefix(url, takes_other_key));
+    bounds_.keep_prefix(to_surt_prefix(url, attempt > 0));
   } else if (type == "host") {
     bounds_.keep_prefix(host + ")/");
   } else if (type == "domain") {
     bounds_ = {host + ")/", host + "-"};  // the comma before a subdomain is the byte below the dash
+    if (variant_.domain_has_ports) {
+      bounds_.to = host + ";";  // and the colon before a port is the byte below this
+      for (char byte = '-'; byte < ':'; ++byte) foreign_prefixes_.insert(host + byte);
+    }
   } else {
     fail(Fault::kUsage, "matchType must be exact, prefix, host or domain, not '{}'", type);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/reading/key_bounds.h"
 #include "http/cdx/cdx_filter.h"
 #include "http/cdx/cdx_scan.h"
@@ -7,18 +9,30 @@
 
 namespace prefixsort {
 
+// Where the answers of another protocol differ from the CDX server's.
+struct CdxVariant {
+  bool domain_has_ports = false;
+  std::function<void(CdxLine&)> reword{};  // gives filters and `collapse` the values that the answer shows
+};
+
 // A request to the CDX server, as docs/cdx.md describes it.
 class CdxQuery {
  public:
   static std::vector<std::string_view> parameters();
   // Throws kUsage, naming the parameter.
-  explicit CdxQuery(const Target& target, bool takes_other_key = false);
+  CdxQuery(const Target& target, CdxVariant variant, size_t attempt);
 
-  // Set if an indexer may have given the URL another key. That is to be taken if no line starts with this.
+  // Set if an indexer may have given the URL another key. If no line starts with this, the next
+  // `attempt` is to be made.
   const std::optional<std::string>& usual_prefix() const { return usual_prefix_; }
 
   // The lines that may match.
   const KeyBounds& bounds() const { return bounds_; }
+  // The same, with those that earlier answers had.
+  KeyBounds scope() const { return {scope_from_, bounds_.to}; }
+  // Lines that start with these lie within the bounds, but are of other hosts.
+  const std::set<std::string>& foreign_prefixes() const { return foreign_prefixes_; }
+  const CdxVariant& variant() const { return variant_; }
   // What is before their timestamps, if they are of one URL.
   const std::optional<std::string>& url_prefix() const { return url_prefix_; }
   bool matches(const CdxLine& line) const;
@@ -52,13 +66,16 @@ class CdxQuery {
  private:
   enum class Output : uint8_t { kStored, kJson, kCdxj, kText };
 
-  void take_scope(const Target& target, bool takes_other_key);
+  void take_scope(const Target& target, size_t attempt);
   void take_order(const Target& target);
   void take_window(const Target& target);
   void take_collapses(const Target& target);
   void take_output(const Target& target);
 
+  CdxVariant variant_;
   KeyBounds bounds_;
+  std::string scope_from_;
+  std::set<std::string> foreign_prefixes_;
   std::optional<std::string> url_prefix_;
   std::string from_;
   std::string to_;

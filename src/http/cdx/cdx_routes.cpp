@@ -64,7 +64,7 @@ TableSet open_tables(const ApiCall& call, const KeyBounds& bounds, ReadResponse&
 class CdxSearch {
  public:
   CdxSearch(const ApiCall& call, const CdxQuery& query, ReadResponse& response)
-      : query_(query), response_(response), tables_(open_tables(call, query.bounds(), response)) {}
+      : query_(query), response_(response), tables_(open_tables(call, query.scope(), response)) {}
 
   void run() {
     ResponseHead head;
@@ -246,29 +246,33 @@ bool has_lines(const ApiCall& call, const std::string& prefix, ReadResponse& res
   return TableSet::Cursor(tables, bounds).next();
 }
 
-void search(const ApiCall& call) {
-  try {
-    serve_read(call, ReadKind::kLookup,
-               std::bind_front(read_captures, std::cref(call), std::cref(call.target)));
-  } catch (const HttpError&) {
-    throw;
-  } catch (const Error& error) {
-    // Clients that page take any 400 for the end, and any 404 for a page without captures.
-    if (!call.target.text("page")) throw;
-    if (status_of(error) == 400) throw HttpError(422, error.what());
-    if (status_of(error) == 404) throw HttpError(410, error.what());
-    throw;
-  }
+void search(const ApiCall& call) try {
+  serve_read(call, ReadKind::kLookup,
+             [&](ReadResponse& response) { read_captures(call, call.target, {}, response); });
+} catch (const Error& error) {
+  const unsigned status = status_of(error, call.connection.request().target);
+  if (status == status_of(error)) throw;
+  throw HttpError(status, error.what());
 }
 
 }  // namespace
 
 // A query's keys and compiled filters take megabytes, so it exists only within a turn.
-void read_captures(const ApiCall& call, const Target& target, ReadResponse& response) {
-  std::optional<CdxQuery> query(target);
-  if (const auto& prefix = query->usual_prefix(); prefix && !has_lines(call, *prefix, response))
-    query.emplace(target, true);
-  CdxSearch(call, *query, response).run();
+void read_captures(const ApiCall& call, const Target& target, const CdxVariant& variant,
+                   ReadResponse& response) {
+  for (size_t attempt = 0;; ++attempt) {
+    const CdxQuery query(target, variant, attempt);
+    if (const auto& prefix = query.usual_prefix(); !prefix || has_lines(call, *prefix, response))
+      return CdxSearch(call, query, response).run();
+  }
+}
+
+unsigned status_of(const std::exception& error, std::string_view target) {
+  const unsigned status = status_of(error);
+  const bool is_paged = target.substr(0, target.find('?')).ends_with("/cdx") && has_parameter(target, "page");
+  if (!is_paged || dynamic_cast<const HttpError*>(&error) != nullptr) return status;
+  if (status == 400) return 422;
+  return status == 404 ? 410 : status;
 }
 
 std::vector<Route> cdx_routes() {

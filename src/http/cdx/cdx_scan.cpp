@@ -21,6 +21,14 @@ Hash128 hash_of(std::string_view value) {
   return hash(value);
 }
 
+bool is_revisit(const CdxLine& line) { return line.field("mime") == "warc/revisit"; }
+
+// Without the name of its algorithm, which only some indexers write.
+std::string_view digest_of(const CdxLine& line) {
+  const std::string_view digest = line.field("digest").value_or("-");
+  return digest.substr(digest.find(':') + 1);
+}
+
 }  // namespace
 
 uint64_t CdxCollapser::kept(const CdxLine& line, uint64_t copies) {
@@ -50,13 +58,9 @@ bool CdxCollapser::keeps(const CdxLine& line) {
 }
 
 void RevisitResolver::resolve(CdxLine& line) {
-  constexpr size_t kMostBytes = 1 << 20;
-  const std::string_view digest = line.field("digest").value_or("-");
-  const bool is_revisit = line.field("mime") == "warc/revisit";
-  const Hash128 hash = hash_of(digest);
-  const auto found = by_digest_.find(hash);
-  const CdxLine original(is_revisit && found != by_digest_.end() ? std::string_view(found->second->line)
-                                                                 : "");
+  remember(line);
+  const auto found = is_revisit(line) ? by_digest_.find(hash_of(digest_of(line))) : by_digest_.end();
+  const CdxLine original(found != by_digest_.end() ? std::string_view(found->second->line) : "");
   for (const std::string name : {"mime", "status"})
     if (const auto value = original.certain_field(name)) line.set_field(name, *value);
   for (const std::string name : {"length", "offset", "filename"}) {
@@ -64,11 +68,17 @@ void RevisitResolver::resolve(CdxLine& line) {
     if (value || line.is_understood())
       line.set_field("orig." + name, value.value_or(line.field("orig." + name).value_or("-")));
   }
+}
 
+void RevisitResolver::remember(const CdxLine& line) {
+  const Hash128 hash = hash_of(digest_of(line));
+  const auto found = by_digest_.find(hash);
   if (found != by_digest_.end()) return originals_.splice(originals_.end(), originals_, found->second);
-  if (is_revisit || digest == "-") return;
+  if (is_revisit(line) || digest_of(line) == "-") return;
   // Real lines are longer than this, and shorter ones would take many times their size.
-  const auto bytes_of = [](std::string_view text) { return std::max<size_t>(text.size(), 64); };
+  const auto bytes_of = [](std::string_view text) {
+    return std::max<size_t>(text.size(), kMostBytes / kMostLines);
+  };
   by_digest_.emplace(hash, originals_.insert(originals_.end(), {hash, std::string(line.text())}));
   for (bytes_ += bytes_of(line.text()); bytes_ > kMostBytes; originals_.pop_front()) {
     bytes_ -= bytes_of(originals_.front().line);

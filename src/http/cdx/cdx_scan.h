@@ -45,7 +45,12 @@ class CdxCollapser {
 // every line gains `orig.length`, `orig.offset` and `orig.filename`.
 class RevisitResolver {
  public:
+  static constexpr size_t kMostBytes = 1 << 20;
+  static constexpr int64_t kMostLines = 16 << 10;
+
   void resolve(CdxLine& line);
+  // For a line that is not answered.
+  void remember(const CdxLine& line);
 
  private:
   struct Original {

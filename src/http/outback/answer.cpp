@@ -36,8 +36,15 @@ void OutbackAnswer::add_parameter(std::string_view name, std::string_view value)
 void OutbackAnswer::run(std::string content_type, std::string opening) {
   content_type_ = std::move(content_type);
   opening_ = std::move(opening);
+  const auto reword = [this](CdxLine& line) {
+    for (const std::string& name : reworded_) {
+      if (!line.is_understood() && !line.field(name)) continue;
+      if (const std::string text = outback_text(line, name); line.field(name) != text)
+        line.set_field(name, text);
+    }
+  };
   try {
-    read_captures(call_, Target(target_), *this);
+    read_captures(call_, Target(target_), {.domain_has_ports = true, .reword = reword}, *this);
   } catch (const HadEnough&) {
     return;
   }

@@ -1,10 +1,18 @@
 #pragma once
 
+#include <set>
+
 #include "client/json.h"
 #include "http/cdx/cdx_line.h"
 #include "http/read_response.h"
 
 namespace prefixsort {
+
+constexpr std::string_view kOutbackFields =
+    "urlkey,timestamp,url,mime,status,digest,redirecturl,robotflags,length,offset,filename";
+
+// Our name for one of OutbackCDX's fields.
+std::string_view own_field_name(std::string_view name);
 
 // Answers one of OutbackCDX's queries by a query to the CDX server, whose lines it words anew.
 class OutbackAnswer : private ReadResponse {
@@ -14,6 +22,8 @@ class OutbackAnswer : private ReadResponse {
 
  protected:
   void add_parameter(std::string_view name, std::string_view value);
+  // Filters and `collapse` are to see this field as the answer shows it.
+  void reword(std::string_view field) { reworded_.emplace(own_field_name(field)); }
   // Writes `opening`, and gives each line to `take` until that returns false.
   void run(std::string content_type, std::string opening);
   virtual bool take(const CdxLine& line) = 0;
@@ -28,6 +38,7 @@ class OutbackAnswer : private ReadResponse {
   const ApiCall& call_;
   ReadResponse& response_;
   std::string target_ = "/?gzip=false";
+  std::set<std::string> reworded_;
   std::string content_type_;
   std::string opening_;
 };
@@ -35,8 +46,6 @@ class OutbackAnswer : private ReadResponse {
 // By OutbackCDX's names and types. What the line lacks is "-", or null if it would be a number.
 std::string outback_json(const CdxLine& line, std::string_view name);
 std::string outback_text(const CdxLine& line, std::string_view name);
-// Our name for one of its fields.
-std::string_view own_field_name(std::string_view name);
 
 void answer_plain_query(const ApiCall& call, ReadResponse& response);
 void answer_xml_query(const ApiCall& call, ReadResponse& response);

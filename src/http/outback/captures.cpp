@@ -1,6 +1,7 @@
 #include "http/outback/captures.h"
 
 #include "base/error.h"
+#include "client/json.h"
 #include "http/ascii.h"
 #include "http/cdx/cdx_line.h"
 #include "http/cdx/surt.h"
@@ -10,9 +11,9 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kTimestampDigits = 14;
+constexpr size_t kShownBytes = 300;
 
 [[noreturn]] void refuse(std::string_view line, std::string_view why) {
-  constexpr size_t kShownBytes = 300;
   fail(Fault::kBadInput, "nothing was done, since a line {}. At line: {}", why, line.substr(0, kShownBytes));
 }
 
@@ -25,13 +26,35 @@ std::string key_of(const CdxLine& line, std::string_view url) {
   return to_surt(std::string(url.substr(0, url.find_first_of("?#"))).append(line.urlkey().substr(query)));
 }
 
+// A file that has lost its line ends starts like its header, and must not be dropped with it.
+bool is_header(std::string_view line) {
+  std::string_view rest = line;
+  bool is_whole = true;
+  if (take_prefix(rest, " CDX")) {
+    for (rest = trimmed(rest); is_whole && !rest.empty();) is_whole = take_word(rest).size() <= 1;
+  } else if (take_prefix(rest, "!meta ")) {
+    is_whole = Json::accept(rest.substr(std::min(rest.find('{'), rest.size())));
+  } else {
+    return false;
+  }
+  if (is_whole) return true;
+  fail(Fault::kUsage,
+       "nothing was done, since more follows a header on its line. Lines must end with LF, so give curl "
+       "--data-binary, not -d. At line: {}",
+       line.substr(0, kShownBytes));
+}
+
 }  // namespace
 
-std::optional<std::string> to_stored_capture(std::string_view posted) {
+std::optional<std::string_view> find_capture(std::string_view posted) {
   take_prefix(posted, "\xEF\xBB\xBF");
   posted = trimmed(posted, "\r");
-  if (posted.empty() || posted.starts_with(" CDX") || posted.starts_with("!meta ")) return std::nullopt;
+  if (posted.empty() || is_header(posted)) return std::nullopt;
   if (posted.starts_with("@alias ")) fail(Fault::kUsage, "nothing was done: @alias lines are not supported");
+  return posted;
+}
+
+std::string to_stored_capture(std::string_view posted) {
   const CdxLine line(posted);
   const std::string_view time = line.timestamp();
   if (!is_digits(time) || time.size() > kTimestampDigits)

@@ -5,9 +5,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr const char* kDefaultFields =
-    "urlkey,timestamp,url,mime,status,digest,redirecturl,robotflags,length,offset,filename";
-
 std::string with_own_field(std::string_view text) {
   const std::string_view field = text.substr(0, text.find(':'));
   return std::string(own_field_name(field)).append(text.substr(field.size()));
@@ -64,7 +61,7 @@ class PlainAnswer : public OutbackAnswer {
   void answer(const Target& target) {
     constexpr size_t kMostFields = 32;
     translate(target);
-    const std::string names = target.text("fl").value_or(kDefaultFields);
+    const std::string names = target.text("fl").value_or(std::string(kOutbackFields));
     fields_ = split(names, ',');
     if (fields_.size() > kMostFields) fail(Fault::kUsage, "fl may name {} fields", kMostFields);
     has_all_fields_ = !target.text("fl");
@@ -90,16 +87,22 @@ class PlainAnswer : public OutbackAnswer {
     add_parameter("closest", closest);
     for (const char* name : {"from", "to"}) add_parameter(name, option(name).substr(0, 14));
     if (const auto limit = target.text("limit")) add_parameter("limit", *limit);
-    for (const std::string& filter : target.texts("filter")) add_parameter("filter", to_own_filter(filter));
+    for (const std::string& filter : target.texts("filter")) {
+      add_parameter("filter", to_own_filter(filter));
+      reword(trimmed(std::string_view(filter).substr(0, filter.find(':')), "~!"));
+    }
     const std::string collapse = target.text("collapseToFirst").value_or(option("collapse"));
     // OutbackCDX collapses after it has sorted, and the CDX server before.
     if (!collapse.empty() && (choice("sort") == "reverse" || !closest.empty()))
       fail(Fault::kUsage, "collapse is not supported together with sort");
     add_parameter("collapse", with_own_field(collapse));
+    if (!collapse.empty()) reword(collapse.substr(0, collapse.find(':')));
   }
 
   bool take(const CdxLine& line) override {
-    row_ = std::exchange(has_rows_, output_ == "json" || output_ == "jsondict") ? "," : "";
+    const bool is_json = output_ == "json" || output_ == "jsondict";
+    if (is_json || output_ == "cdxj") check_escapes(line);
+    row_ = std::exchange(has_rows_, is_json) ? "," : "";
     if (output_ == "cdxj") {
       (((row_ += line.urlkey()) += ' ') += line.timestamp()) += ' ';
       cdxj_object(line).add_to(row_);
@@ -119,7 +122,11 @@ class PlainAnswer : public OutbackAnswer {
   }
 
   void add_values(const CdxLine& line, decltype(outback_text) word, char separator) {
-    for (const std::string_view name : fields_) (row_ += word(line, name)) += separator;
+    constexpr size_t kMostHeldBytes = 64 << 10;  // `fl` may repeat a field of a megabyte
+    for (const std::string_view name : fields_) {
+      if (row_.size() > kMostHeldBytes) put(std::exchange(row_, {}));
+      (row_ += word(line, name)) += separator;
+    }
     if (!fields_.empty()) row_.pop_back();
   }
 

@@ -1,5 +1,7 @@
 #include <fmt/chrono.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "base/clock.h"
 #include "http/ascii.h"
 #include "http/cdx/surt.h"
@@ -11,10 +13,11 @@ namespace {
 
 constexpr uint64_t kUsualLimit = 10'000;  // results beyond the page are counted up to this too
 
-// XML has no way to write control characters, or bytes that are not UTF-8.
+// XML has no way to write control characters, U+FFFE, U+FFFF or bytes that are not UTF-8.
 std::string element(std::string_view name, std::string_view value) {
   const bool is_ascii = std::ranges::all_of(value, [](uint8_t byte) { return byte < 0x80; });
-  const std::string mended = is_ascii ? "" : Json::parse(to_text(Json(value), -1)).get<std::string>();
+  std::string mended = is_ascii ? "" : Json::parse(to_text(Json(value), -1)).get<std::string>();
+  for (const char* forbidden : {"\uFFFE", "\uFFFF"}) boost::replace_all(mended, forbidden, "\uFFFD");
   std::string text;
   text.reserve((2 * name.size()) + value.size() + sizeof "<></>");
   ((text += '<') += name) += '>';
@@ -61,7 +64,9 @@ class XmlAnswer : public OutbackAnswer {
     offset_ = page ? limit_ * (std::clamp<uint64_t>(*page, 1, INT32_MAX) - 1)
                    : std::min<uint64_t>(terms.number("offset").value_or(0), INT64_MAX);
     const std::string url = terms.text("url").value_or("");
-    add_parameter("url", url);
+    // Here a prefix is the URL's bare key, so that a folder's own page is listed. The empty fragment keeps
+    // the CDX server from putting the last slash back.
+    add_parameter("url", url.ends_with('/') || url.ends_with('?') ? url + '#' : url);
     add_parameter("matchType", lists_urls_ ? "prefix" : "exact");
     run("application/xml; charset=UTF-8", R"(<?xml version="1.0" encoding="UTF-8"?><wayback>)");
     if (!held_.empty()) end_result(nullptr);
