@@ -548,6 +548,7 @@ components:
         forgotten_prefixes: {type: integer, description: How many more it had; a lifted one keeps only its first 2 KiB}
         keys: {type: integer, description: How many whole keys it names}
         reason: {type: string}
+        view: {type: [string, "null"], description: "The view that it was added to, under whose name it is lifted"}
         hidden_keys: {type: [integer, "null"], description: "Only in the answer to `urls`: the stored keys under its prefixes, if they could be counted"}
     Backup:
       type: object

@@ -100,7 +100,7 @@ def test_a_takedown_hides_keys_of_the_other_tables_even_once_its_own_has_dropped
     check([b"k0", b"k3"])
     cluster.run("takedown", "add", "v", "--prefix", "k3")
     check([b"k0"])
-    assert cluster.run("cat", "live").stdout == b"k2\nk2\nk3\n"
+    assert cluster.run("cat", "live").stdout == b"k2\nk2\n"
     cluster.run("takedown", "lift", "night", 1)
     check([b"k0", b"k2", b"k2"])
     cluster.run("view", "rm", "v")
@@ -122,9 +122,39 @@ def test_a_token_needs_all_of_a_views_tables(cluster):
         for path in ["keys", "keys?prefix=a", "cdx?url=a"]:
             api.get(f"/v1/tables/both/{path}", status=status)
         assert len(api.get("/v1/views")["views"]) == (status == 200)
-        api.call("PUT", "/v1/views/both", {"tables": ["a", "b"]}, status=403)
-    added = api.call("POST", "/v1/tables/both/takedowns", {"urls": ["a.org/*"]}, status=201)
-    assert added["hidden_keys"] is None
+        changed = 201 if status == 200 else 403
+        api.call("PUT", "/v1/views/both", {"tables": ["a", "b"]}, status=changed)
+        api.call("POST", "/v1/tables/both/takedowns", {"urls": ["a.org/*"]}, status=changed)
+        api.get("/v1/tables/both/takedowns", status=status)
+    assert "table b;" not in api.get("/v1/tables/both/keys", status=403)["error"]
+
+    # Neither the name of a view that is gone, nor one of its tables, gives a right to its takedowns.
+    cluster.run("view", "rm", "both")
+    api = holder_of(create(cluster, "--allow", "write", "--table=both", "--table=a"), cluster)
+    assert api.get("/v1/tables/both/takedowns")["takedowns"] == []
+    api.call("POST", "/v1/tables/both/takedowns/1/lift", status=403)
+    api.call("POST", "/v1/tables/a/takedowns/1/lift", status=409)
+    api.call("PUT", "/v1/views/both", {"tables": ["a"]}, status=403)
+
+
+def test_a_takedown_on_a_view_stays_with_each_table_that_the_view_has_had(cluster):
+    def shown():
+        return [cluster.run("cat", table).stdout for table in "abc"]
+
+    for table in "abc":
+        submit(cluster, table, keys=[b"public", b"secret"])
+    cluster.run("takedown", "add", "b", "--prefix", "other")
+    cluster.run("view", "create", "v", "a", "b")
+    cluster.run("takedown", "add", "v", "--prefix", "secret")
+    cluster.run("view", "rm", "v")
+    assert shown() == [b"public\n", b"public\n", b"public\nsecret\n"]
+    cluster.run("view", "create", "v", "c")
+    submit(cluster, "b", keys=[b"public", b"secret"])
+    cluster.kill(cluster.leader())
+    assert shown() == [b"public\n"] * 3
+    assert b"takedown lift v 1" in cluster.run("takedown", "lift", "b", 2, check=False).stderr
+    cluster.run("takedown", "lift", "v", 1)
+    assert shown() == [b"public\nsecret\n", b"public\n", b"public\nsecret\n"]
 
 
 def test_names_and_mistakes(cluster):

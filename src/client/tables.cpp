@@ -130,10 +130,10 @@ pb::TableList list_tables(ClusterClient& client) {
   return client.ask<pb::TableList>(request);
 }
 
-uint64_t take_ticket(ClusterClient& client) {
+uint64_t take_ticket(ClusterClient& client, const AskOptions& options) {
   pb::Request request;
   request.mutable_get_ticket();
-  return client.ask<pb::Ticket>(request).number();
+  return client.ask<pb::Ticket>(request, options).number();
 }
 
 void remove_table(ClusterClient& client, const std::string& name, bool is_dataset,

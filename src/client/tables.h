@@ -7,7 +7,7 @@ namespace prefixsort {
 
 pb::TableList list_tables(ClusterClient& client);
 // For a request to remove or roll back: see leader/tables/table_changes.h.
-uint64_t take_ticket(ClusterClient& client);
+uint64_t take_ticket(ClusterClient& client, const AskOptions& options = {});
 void remove_table(ClusterClient& client, const std::string& name, bool is_dataset,
                   std::optional<uint64_t> if_version = std::nullopt, const pb::Conditions& conditions = {});
 

@@ -14,15 +14,18 @@ namespace {
 // The leader does nothing else while it stores one, on all keepers and in etcd.
 constexpr size_t kPieceBytes = size_t{128} << 10;
 
-pb::TakedownList ask(ClusterClient& client, const std::string& table, pb::TakedownRequest takedown) {
+pb::TakedownList ask(ClusterClient& client, const std::string& table, const Permitted& permitted,
+                     pb::TakedownRequest takedown) {
   check_name("table", table);
   takedown.set_table(table);
+  takedown.mutable_permitted()->Assign(permitted.begin(), permitted.end());
   pb::Request request;
   *request.mutable_takedown() = std::move(takedown);
   return client.ask<pb::TakedownList>(request);
 }
 
-void send_pieces(ClusterClient& client, const std::string& table, pb::Takedown& takedown) {
+void send_pieces(ClusterClient& client, const std::string& table, const Permitted& permitted,
+                 pb::Takedown& takedown) {
   const std::string bytes = takedown.hidden().SerializeAsString();
   const uint64_t listed_bytes = HiddenKeys(takedown.hidden()).listed_bytes();
   takedown.clear_hidden();
@@ -35,7 +38,7 @@ void send_pieces(ClusterClient& client, const std::string& table, pb::Takedown& 
       request.mutable_piece()->set_whole_bytes(bytes.size());
       request.mutable_piece()->set_listed_bytes(listed_bytes);
     }
-    ask(client, table, std::move(request));
+    ask(client, table, permitted, std::move(request));
     takedown.set_pieces(takedown.pieces() + 1);
   }
 }
@@ -46,18 +49,19 @@ pb::Takedown find(const pb::TakedownList& list, uint64_t value, uint64_t (pb::Ta
   return *found;
 }
 
-pb::Takedown add(ClusterClient& client, const std::string& table, pb::Takedown added) {
+pb::Takedown add(ClusterClient& client, const std::string& table, pb::Takedown added,
+                 const Permitted& permitted = {}) {
   pb::TakedownRequest request;
   pb::Takedown& takedown = *request.mutable_add() = std::move(added);
   takedown.set_request(random_id());
-  if (takedown.hidden().ByteSizeLong() > kPieceBytes) send_pieces(client, table, takedown);
-  return find(ask(client, table, request), takedown.request(), &pb::Takedown::request);
+  if (takedown.hidden().ByteSizeLong() > kPieceBytes) send_pieces(client, table, permitted, takedown);
+  return find(ask(client, table, permitted, request), takedown.request(), &pb::Takedown::request);
 }
 
 }  // namespace
 
-NewTakedown::NewTakedown(ClusterClient& client, std::string table)
-    : client_(client), table_(std::move(table)) {
+NewTakedown::NewTakedown(ClusterClient& client, std::string table, Permitted permitted)
+    : client_(client), table_(std::move(table)), permitted_(std::move(permitted)) {
   check_name("table", table_);
 }
 
@@ -141,25 +145,28 @@ void NewTakedown::check_line_ends(const std::string& list, const std::vector<std
 }
 
 pb::Takedown NewTakedown::commit(const std::string& reason) {
-  constexpr size_t kMostReasonBytes = 1000;
+  constexpr size_t kMostReasonCharacters = 1000;
   if (keys_.empty() && prefixes_.empty()) fail(Fault::kUsage, "a takedown needs a prefix or a key, or a URL");
-  if (reason.size() > kMostReasonBytes)
-    fail(Fault::kUsage, "the reason is longer than {} bytes; shorten it", kMostReasonBytes);
+  const auto continues_character = [](char byte) { return (static_cast<uint8_t>(byte) & 0xc0) == 0x80; };
+  if (reason.size() > 4 * kMostReasonCharacters ||
+      reason.size() - std::ranges::count_if(reason, continues_character) > kMostReasonCharacters)
+    fail(Fault::kUsage, "the reason is longer than {} characters; shorten it", kMostReasonCharacters);
   pb::Takedown takedown;
   takedown.set_reason(reason);
   takedown.set_key_count(keys_.size());
   *takedown.mutable_hidden() = HiddenKeys::to_message(keys_, prefixes_);
-  return add(client_, table_, std::move(takedown));
+  return add(client_, table_, std::move(takedown), permitted_);
 }
 
-pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table) {
-  return ask(client, table, {});
+pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table, const Permitted& permitted) {
+  return ask(client, table, permitted, {});
 }
 
-pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint64_t id) {
+pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint64_t id,
+                           const Permitted& permitted) {
   pb::TakedownRequest request;
   request.set_lift(id);
-  return find(ask(client, table, request), id, &pb::Takedown::id);
+  return find(ask(client, table, permitted, request), id, &pb::Takedown::id);
 }
 
 pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::string& table) try {
@@ -205,7 +212,8 @@ Json takedown_json(const pb::Takedown& takedown) {
           {"prefixes", std::move(prefixes)},
           {"forgotten_prefixes", takedown.forgotten_prefixes()},
           {"keys", takedown.key_count()},
-          {"reason", takedown.reason()}};
+          {"reason", takedown.reason()},
+          {"view", takedown.reaches().empty() ? Json() : Json(takedown.table())}};
 }
 
 Json takedowns_json(const pb::TakedownList& list) {

@@ -8,10 +8,13 @@
 
 namespace prefixsort {
 
+// The tables of a token that is not for all. The leader judges by them: see leader/tables/table_rights.h.
+using Permitted = std::vector<std::string>;
+
 // A takedown as it is put together. Every method throws as soon as that is too large.
 class NewTakedown {
  public:
-  NewTakedown(ClusterClient& client, std::string table);
+  NewTakedown(ClusterClient& client, std::string table, Permitted permitted = {});
 
   void add_prefix(const std::string& prefix);
   void add_key(std::string_view key);
@@ -36,14 +39,17 @@ class NewTakedown {
 
   ClusterClient& client_;
   std::string table_;
+  Permitted permitted_;
   uint64_t node_memory_bytes_ = client_.cluster().memory_bytes;
   std::set<std::string> keys_;
   std::set<std::string> prefixes_;
   uint64_t bytes_ = 0;
 };
 
-pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table);
-pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint64_t id);
+pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table,
+                                const Permitted& permitted = {});
+pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint64_t id,
+                           const Permitted& permitted = {});
 // With their keys.
 pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::string& table);
 // Adds those of such a list that hide other keys than each one in force does.

@@ -2,8 +2,10 @@
 
 #include <set>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "catalog/config/tokens.h"
+#include "client/tables.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
 #include "http/status_page.h"
@@ -37,6 +39,24 @@ void ApiCall::permit(const std::string& table) const {
   if (!grant.covers(table))
     throw HttpError(403, fmt::format("'{}' is not for table {}; `prefixsort token list` shows what is",
                                      grant.name, table));
+}
+
+std::function<void()> ApiCall::watch_client() const {
+  // A look may send the client an interim answer, which a short wait is not worth.
+  constexpr int64_t kQuietMs = 2'000;
+  return [this, end_ms = steady_ms() + kQuietMs] {
+    if (steady_ms() > end_ms && connection.has_client_left()) throw ClientGone("it has hung up");
+  };
+}
+
+uint64_t ApiCall::await_leader() const {
+  constexpr int64_t kShortStayMs = 1'000;
+  Gateway::Slot stay;
+  const auto check = [&, watch = watch_client(), end_ms = steady_ms() + kShortStayMs] {
+    watch();
+    if (!stay && steady_ms() > end_ms) stay = gateway.take_long_stay();
+  };
+  return take_ticket(client, {.check = check});
 }
 
 std::string ApiCall::read_text(uint64_t max_bytes) const {

@@ -18,6 +18,11 @@ struct ApiCall {
 
   // Throws unless the token is for this table.
   void permit(const std::string& table) const;
+  // Returns a ticket once a leader answers. Call it before taking a turn, which other requests could use
+  // without a leader.
+  uint64_t await_leader() const;
+  // For a long wait: the result throws once the client has left.
+  std::function<void()> watch_client() const;
   std::string read_text(uint64_t max_bytes) const;
   // For a change that takes no body. One that was ignored might have held a guard.
   void refuse_fields() const;

@@ -18,6 +18,7 @@ void list(const ApiCall& call) {
 }
 
 void list_parts(const ApiCall& call) {
+  call.await_leader();
   serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
     OpenTable table(call.client, call.names[0], KeyBounds{}, std::nullopt, response.watcher(),
                     OpenTable::Purpose::kInspect);

@@ -8,13 +8,15 @@ namespace {
 constexpr uint64_t kMaxJsonBytes = 256 << 10;
 
 void list(const ApiCall& call) {
-  serve_listing(call, [&] { return takedowns_json(list_takedowns(call.client, call.names[0])); });
+  serve_listing(
+      call, [&] { return takedowns_json(list_takedowns(call.client, call.names[0], call.grant.tables)); });
 }
 
 Json take_down(const ApiCall& call, const std::string& fields) {
+  call.await_leader();
   const Gateway::Slot turn = call.gateway.take_lookup_turn();
   const Json body = parse_fields(fields);
-  NewTakedown takedown(call.client, call.names[0]);
+  NewTakedown takedown(call.client, call.names[0], call.grant.tables);
   std::string reason;
   for (const auto& [name, value] : body.items()) {
     if (name != "urls" && name != "prefixes" && name != "keys" && name != "reason")
@@ -43,16 +45,20 @@ void add(const ApiCall& call) { call.answer(take_down(call, call.read_text(kMaxJ
 
 void lift(const ApiCall& call) {
   call.refuse_fields();
-  call.answer(
-      takedown_json(lift_takedown(call.client, call.names[0], parse_number("a takedown", call.names[1]))));
+  call.answer(takedown_json(lift_takedown(call.client, call.names[0],
+                                          parse_number("a takedown", call.names[1]), call.grant.tables)));
 }
 
 }  // namespace
 
 std::vector<Route> takedown_routes() {
-  return {{.method = "GET", .path = "/v1/tables/*/takedowns", .serve = list, .right = Right::kWrite},
-          {"POST", "/v1/tables/*/takedowns", add},
-          {"POST", "/v1/tables/*/takedowns/*/lift", lift}};
+  return {{.method = "GET",
+           .path = "/v1/tables/*/takedowns",
+           .serve = list,
+           .right = Right::kWrite,
+           .permits_itself = true},
+          {.method = "POST", .path = "/v1/tables/*/takedowns", .serve = add, .permits_itself = true},
+          {.method = "POST", .path = "/v1/tables/*/takedowns/*/lift", .serve = lift, .permits_itself = true}};
 }
 
 }  // namespace prefixsort

@@ -20,13 +20,18 @@ void create(const ApiCall& call) {
   if (!body["tables"].is_array() || body.size() > 1 || !std::ranges::all_of(body["tables"], &Json::is_string))
     fail(Fault::kUsage, "a view has just the field 'tables', which is a list of names");
   const std::vector<std::string> tables = body["tables"];
-  for (const std::string& table : tables) call.permit(table);
-  call.answer(view_json(create_view(call.client, call.names[0], tables)), 201);
+  call.answer(view_json(create_view(call.client, call.names[0], tables, call.grant.tables)), 201);
 }
 
 void remove(const ApiCall& call) {
   call.refuse_fields();
-  remove_view(call.client, call.names[0]);
+  try {
+    remove_view(call.client, call.names[0], call.grant.tables);
+  } catch (const Error& error) {
+    // Whoever may not touch a name does not learn whether it exists.
+    if (error.fault() == Fault::kMissing || error.fault() == Fault::kForbidden) call.permit(call.names[0]);
+    throw;
+  }
   call.answer({{"removed", call.names[0]}});
 }
 
@@ -34,8 +39,8 @@ void remove(const ApiCall& call) {
 
 std::vector<Route> view_routes() {
   return {{.method = "GET", .path = "/v1/views", .serve = list, .permits_itself = true},
-          {"PUT", "/v1/views/*", create},
-          {"DELETE", "/v1/views/*", remove}};
+          {.method = "PUT", .path = "/v1/views/*", .serve = create, .permits_itself = true},
+          {.method = "DELETE", .path = "/v1/views/*", .serve = remove, .permits_itself = true}};
 }
 
 }  // namespace prefixsort

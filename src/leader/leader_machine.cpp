@@ -59,6 +59,8 @@ void LeaderMachine::answer_opens() {
 void LeaderMachine::step() {
   const std::lock_guard lock(state_mutex_);
   if (context_.host.cluster != cluster_) context_.registry.follow(*(cluster_ = context_.host.cluster));
+  if (!has_extended_takedowns_) extend_takedowns_to_tables(context_.records);  // before any read is answered
+  has_extended_takedowns_ = true;
   context_.registry.read_clock();
   for (const Mailbox::Event& event : mailbox_->take()) {
     check_term();
@@ -134,7 +136,7 @@ void LeaderMachine::turn(int64_t now_ms) {
 
 void LeaderMachine::weigh_memory(int64_t now_ms) {
   next_weighing_ms_ = now_ms + heartbeat_ms(1);
-  forget_lifted_lists(context_.records);
+  forget_lifted_takedowns(context_.records, context_.memory.limit_bytes() / 8);
   context_.appends.drop_old();
   pieces_.sweep(context_.records, now_ms);
   const uint64_t held_bytes = context_.memory.held_bytes();
@@ -221,6 +223,8 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
       return answer([&] { return list_tables(context_, tables_); });
     case pb::Request::kOpenTable:
       return answer([&] { return open_table(request.open_table()); });
+    case pb::Request::kCloseTable:
+      return answer([&] { tables_.close(request.close_table()); });
     case pb::Request::kOpenGroup:
       return answer([&] { return view_group(context_, tables_, request.open_group()); });
     case pb::Request::kLocate:

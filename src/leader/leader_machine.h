@@ -62,6 +62,7 @@ class LeaderMachine {
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
   // Requests that wait for their term's proof, oldest first.
   std::deque<std::pair<std::function<bool()>, Mailbox::Event>> unproven_;
+  bool has_extended_takedowns_ = false;
   int64_t next_expiry_ms_ = 0;
   int64_t next_weighing_ms_ = 0;
 };

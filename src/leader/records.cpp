@@ -1,5 +1,6 @@
 #include "leader/records.h"
 
+#include "base/checksum.h"
 #include "base/varint.h"
 #include "format/codec.h"
 #include "job/versions.h"
@@ -25,6 +26,13 @@ pb::Table parse_table(std::string_view value) {
   pb::Table table;
   add_version(table, ByteReader(value.substr(1)).varint());
   return table;
+}
+
+uint64_t parsed_bytes(const Records::Takedown& one) {
+  constexpr uint64_t kEntryBytes = 600;
+  constexpr uint64_t kReachBytes = 200;
+  return kEntryBytes + (kReachBytes * one.record.reaches_size()) + one.record.reason().size() +
+         (2 * (one.hidden.keys.bytes() + one.hidden.prefixes.bytes()));
 }
 
 }  // namespace
@@ -78,6 +86,7 @@ uint64_t Records::memory_bytes_of(std::string_view key, uint64_t value_bytes) {
   constexpr uint64_t kRepairerBytes = 2500;
   if (key.starts_with("job/")) return kJobBytes + (2 * value_bytes);
   if (key.starts_with("appended/")) return kEntryBytes + (4 * value_bytes);
+  if (key.starts_with("view/")) return (3 * kEntryBytes) + (8 * value_bytes);
   // A kept version has these parsed too.
   if (key.starts_with("manifest/") || key.starts_with("layer/") || key.starts_with("chunks/"))
     return kRepairerBytes + (6 * value_bytes);
@@ -113,27 +122,47 @@ void Records::apply(const std::string& key, std::string_view value) {
     datasets_.erase(name);
     if (present) datasets_[name] = ByteReader(value.substr(1)).varint();
   } else {
+    if (key.starts_with("takedown/")) unindex_takedown(std::stoull(name, nullptr, 16));
+    if (key.starts_with("view/") && values_.contains(key))
+      views_.erase(parse<pb::View>(content_of(values_.at(key))).name());
     values_.erase(key);
     if (present) values_[key] = value;
-    if (key.starts_with("takedown/")) index_takedown(parse<pb::Takedown>(content_of(value)));
+    if (present && key.starts_with("takedown/")) index_takedown(parse<pb::Takedown>(content_of(value)));
+    if (present && key.starts_with("view/")) {
+      const auto view = parse<pb::View>(content_of(value));
+      views_[view.name()] = view;
+    }
   }
   memory_bytes_ += held_bytes(key);
 }
 
+std::map<std::string, uint64_t> Records::ids_of(const pb::Takedown& takedown) {
+  std::map<std::string, uint64_t> ids = {{takedown.table(), takedown.id()}};
+  for (const pb::Takedown::Reach& reach : takedown.reaches()) ids[reach.table()] = reach.id();
+  return ids;
+}
+
+uint64_t Records::digest_of(const pb::HiddenKeys& hidden) {
+  return checksum(hidden.keys(), checksum(hidden.prefixes()));
+}
+
 void Records::index_takedown(pb::Takedown record) {
-  constexpr uint64_t kEntryBytes = 600;
-  const auto bytes_of = [](const Takedown& one) {
-    return one.record.id() == 0 ? 0
-                                : kEntryBytes + one.record.reason().size() +
-                                      (2 * (one.hidden.keys.bytes() + one.hidden.prefixes.bytes()));
-  };
-  Takedown& held = takedowns_[record.table()][record.id()];
-  memory_bytes_ -= bytes_of(held);
-  held.hidden = HiddenKeys(hidden_of(record));
+  Takedown& held = takedowns_[record.request()];
+  const pb::HiddenKeys hidden = hidden_of(record);
+  held.hidden = HiddenKeys(hidden);
   held.listed_bytes = held.hidden.listed_bytes();
+  held.digest = digest_of(hidden);
   record.clear_hidden();
   held.record = std::move(record);
-  memory_bytes_ += bytes_of(held);
+  for (const auto& [table, id] : ids_of(held.record)) takedowns_by_table_[table][id] = &held;
+  memory_bytes_ += parsed_bytes(held);
+}
+
+void Records::unindex_takedown(uint64_t request) {
+  const auto held = takedowns_.extract(request);
+  if (!held) return;
+  for (const auto& [table, id] : ids_of(held.mapped().record)) takedowns_by_table_[table].erase(id);
+  memory_bytes_ -= parsed_bytes(held.mapped());
 }
 
 pb::HiddenKeys Records::hidden_of(const pb::Takedown& takedown) const {
@@ -150,8 +179,8 @@ pb::HiddenKeys Records::hidden_of(const pb::Takedown& takedown) const {
 
 const Records::Takedowns& Records::takedowns(const std::string& table) const {
   static const Takedowns none;
-  const auto found = takedowns_.find(table);
-  return found == takedowns_.end() ? none : found->second;
+  const auto found = takedowns_by_table_.find(table);
+  return found == takedowns_by_table_.end() ? none : found->second;
 }
 
 void Records::check(const Change& change) const {
@@ -184,17 +213,18 @@ uint64_t Records::write(const Change& change, Charge charge) {
       takedown_bytes += value.size();
   }
   bool is_visible = false;
-  bool replaces = false;  // nodes cache nothing of a table that is missing
+  bool replaces = false;  // nodes cache nothing of a table that is missing, but that a view lacks it
   for (const auto& [key, value] : change.values_) {
     if (!key.starts_with("table/") && !key.starts_with("takedown/") && !key.starts_with("view/")) continue;
     is_visible = true;
-    replaces |= !key.starts_with("table/") || tables_.contains(key.substr(key.find('/') + 1));
+    replaces |=
+        !key.starts_with("table/") || !views_.empty() || tables_.contains(key.substr(key.find('/') + 1));
   }
   uint64_t etcd_bytes = 0;
   bool is_begun = false;
   state_mutex_.unlock();
   try {
-    if (takedown_bytes > 0) term_->require_room(takedown_bytes);
+    if (takedown_bytes > 0 && !change.uses_reserve_) term_->require_room(takedown_bytes);
     is_begun = true;
     etcd_bytes = is_visible ? term_->write_visible(change.values_, charge, replaces)
                             : term_->write(change.values_, charge);

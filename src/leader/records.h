@@ -24,6 +24,7 @@ namespace prefixsort {
 //   removals/0    Removals     takedown/REQUEST  Takedown
 //   piece/REQUEST/N  TakedownPiece
 //   view/HASH     View, by the checksum of its name
+//   removed/HASH  Table without versions, likewise; see tables/table_changes.h
 //   roots/0       OutputRootList      appended/N    AppendRecord
 //
 // table/NAME is the byte 3 and a Table. Up to release 0.3.0 it was like dataset/NAME, which opens as
@@ -46,12 +47,19 @@ class Records {
       return *this;
     }
 
+    // It must be made however full the disks are.
+    Change& use_reserve() {
+      uses_reserve_ = true;
+      return *this;
+    }
+
     bool empty() const { return values_.empty(); }
 
    private:
     friend class Records;
     Catalog::Records values_;
     uint64_t expected_bytes_ = 0;
+    bool uses_reserve_ = false;
   };
 
   // `write` is called with `state_mutex` held, and lets go of it while it waits for the catalogue.
@@ -78,6 +86,7 @@ class Records {
   const pb::JobRecord& job(uint64_t id) const;  // throws kMissing
   const std::map<std::string, pb::Table>& tables() const { return tables_; }
   const pb::Table& table(const std::string& name) const;  // throws kMissing
+  // If there is none, it has no versions, but counts on from an earlier table of that name.
   pb::Table table_or_empty(const std::string& name) const;
   const std::map<std::string, uint64_t>& datasets() const { return datasets_; }
   uint64_t dataset(const std::string& name) const;  // throws kMissing
@@ -85,10 +94,17 @@ class Records {
     pb::Takedown record;  // without `hidden`
     HiddenKeys hidden;
     uint64_t listed_bytes = 0;  // of `hidden`
+    uint64_t digest = 0;        // likewise
   };
-  using Takedowns = std::map<uint64_t, Takedown>;  // by id
+  // By their ids under one name. A table has those of its views too.
+  using Takedowns = std::map<uint64_t, const Takedown*>;
   const Takedowns& takedowns(const std::string& table) const;
-  const std::map<std::string, Takedowns>& takedowns_by_table() const { return takedowns_; }
+  const std::map<std::string, Takedowns>& takedowns_by_table() const { return takedowns_by_table_; }
+  const std::map<uint64_t, Takedown>& takedowns_by_request() const { return takedowns_; }
+  // Each name that it has an id under, with that id.
+  static std::map<std::string, uint64_t> ids_of(const pb::Takedown& takedown);
+  const std::map<std::string, pb::View>& views() const { return views_; }
+  static uint64_t digest_of(const pb::HiddenKeys& hidden);
   static std::string piece_kind(uint64_t request) { return key_of("piece", request); }
   // Its own, or those of its pieces. Throws kMissing if one of those is.
   pb::HiddenKeys hidden_of(const pb::Takedown& takedown) const;
@@ -113,6 +129,7 @@ class Records {
   uint64_t held_bytes(const std::string& key) const;
   void apply(const std::string& key, std::string_view value);
   void index_takedown(pb::Takedown record);
+  void unindex_takedown(uint64_t request);
 
   std::unique_ptr<Catalog::Term> term_;
   std::mutex& state_mutex_;
@@ -122,8 +139,11 @@ class Records {
   std::map<uint64_t, pb::JobRecord> jobs_;
   std::map<std::string, pb::Table> tables_;
   std::map<std::string, uint64_t> datasets_;
-  std::map<std::string, Takedowns> takedowns_;  // by table; these are in `values_` too
-  std::map<std::string, std::string> values_;   // the rest, as stored
+  std::map<std::string, std::string> values_;  // the rest, as stored
+  // These are in `values_` too.
+  std::map<uint64_t, Takedown> takedowns_;
+  std::map<std::string, Takedowns> takedowns_by_table_;
+  std::map<std::string, pb::View> views_;
 };
 
 }  // namespace prefixsort

@@ -243,7 +243,7 @@ class Clerk:
                 return None
             takedowns = self.books[table].takedowns
             keys = without([*itertools.chain(*files.values())], takedowns.values())
-            return lambda end: self.commit(table, end, Version(keys, applied=frozenset(takedowns)))
+            return lambda end: self.commit(table, end, Version(keys))
 
         self.guarded(table, change)
 
@@ -278,10 +278,16 @@ class Clerk:
     def take_down(self, table: str) -> None:
         name, host = self.dice.choice((table, table, self.view)), self.dice.randrange(HOSTS)
         before = self.books[name].takedowns
-        if self.dice.random() < len(before) / 3:
-            lifted = self.dice.choice(list(before))
+        # A view's takedown is its tables' too, but is lifted only under the view's name.
+        reached = (name, *self.tables) if name == self.view else (name,)
+        foreign = [] if name == self.view else [*map(id, self.books[self.view].takedowns.values())]
+        own = [number for number, one in before.items() if id(one) not in foreign]
+        if self.dice.random() < len(own) / 3:
+            lifted = self.dice.choice(own)
             self.insist("takedown", "lift", name, lifted)
-            self.learn_takedowns(name, self.now())
+            end = self.now()
+            for one in reached:
+                self.learn_takedowns(one, end)
             expect(self.books[name].takedowns.keys() == before.keys() - {lifted}, "a wrong lift")
             return
         hiding = Hiding((host_prefix(host).encode(),))
@@ -292,7 +298,10 @@ class Clerk:
             words = ["--keys", str(path)]
         self.reasons[reason := f"reason {next(self.ids)}"] = hiding
         failed = self.desk.command("takedown", "add", name, *words, "--reason", reason).status
-        self.learn_takedowns(name, None if failed else self.now())
+        end = self.now()
+        for one in reached:
+            listed = self.learn_takedowns(one, None if failed else end)
+            expect(failed or hiding in listed, f"{one} lacks the takedown of {name}")
         after = list(self.books[name].takedowns.values())
         expect(after == [*before.values(), hiding] or failed and after == [*before.values()], "a wrong add")
 

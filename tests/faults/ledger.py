@@ -22,7 +22,6 @@ class Version(NamedTuple):
     posts: frozenset[str] = frozenset()  # the appends since the last `submit` or `restore`
     replaced: int = 0
     is_append: bool = False
-    applied: frozenset[int] = frozenset()  # takedowns whose keys it left out, and so need not hide
 
 
 @dataclass(frozen=True)
@@ -70,9 +69,7 @@ def hidings_of(books: Books, *names: str) -> list[Hiding]:
 
 
 def hidden_by(books: Books, name: str) -> list[Hiding]:
-    table, number = name.split("@")
-    applied = books[table].versions[int(number)].applied
-    return [hiding for takedown, hiding in books[table].takedowns.items() if takedown not in applied]
+    return hidings_of(books, name.split("@")[0])
 
 
 def difference(books: Books, before: str, after: str) -> Keys | None:

@@ -1,14 +1,15 @@
 #include "client/reading/open_table.h"
 
 #include "client/job_spec.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr int64_t kLocatePatienceMs = 1'500;
 
-pb::TableView open(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
-                   std::optional<uint64_t> part, OpenTable::Purpose purpose, const AskOptions& options) {
+pb::Request opening(const std::string& name, const std::optional<KeyBounds>& bounds,
+                    std::optional<uint64_t> part, OpenTable::Purpose purpose) {
   pb::Request request;
   request.mutable_open_table()->set_wants_splitters(purpose == OpenTable::Purpose::kCompare);
   request.mutable_open_table()->set_name(name);
@@ -18,7 +19,7 @@ pb::TableView open(ClusterClient& client, const std::string& name, const std::op
     message.set_from(bounds->from);
     if (bounds->to) message.set_to(std::max(bounds->from, *bounds->to));
   }
-  return client.ask<pb::TableView>(request, options);
+  return request;
 }
 
 pb::Locate identify(const OpenTable& table, size_t range) {
@@ -31,7 +32,8 @@ pb::Locate identify(const OpenTable& table, size_t range) {
 }  // namespace
 
 OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
-                     std::optional<uint64_t> part, ReadWatcher watcher, Purpose purpose)
+                     std::optional<uint64_t> part, ReadWatcher watcher, Purpose purpose,
+                     const pb::Table::Version* version)
     : client_(client), watcher_(std::move(watcher)) {
   VersionName::parse(name);
   const AskOptions options{.takes_stand_in = purpose != Purpose::kInspect && bounds};
@@ -39,12 +41,21 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
   if (options.takes_stand_in && ViewCache::Consent::is_given() && (!bounds->from.empty() || bounds->to) &&
       !part) {
     view_ = client.views()->open(name, *bounds).value_or(SharedView());
+    if (version != nullptr && view_.head && summary().job() != version->job()) view_ = {};
   }
   // A takedown that is lifted before its keys have been fetched may have given way to another.
   while (!view_.taken_down) {
+    if (reader_.id == 0) reader_.id = random_id();
+    pb::Request request = opening(name, bounds, part, purpose);
+    request.mutable_open_table()->set_reader(reader_.id);
+    if (version != nullptr) *request.mutable_open_table()->mutable_version() = *version;
     try {
-      take_view(open(client, name, bounds, part, purpose, options), options);
+      take_view(client.ask<pb::TableView>(request, options), options);
     } catch (const Error& error) {
+      if (version != nullptr && error.fault() == Fault::kMissing)
+        throw Outlived(
+            fmt::format("version {} of {} was cleared away while its view was being opened; try again",
+                        version->number(), name));
       if (error.fault() != Fault::kConflict) throw;
     }
   }
@@ -57,10 +68,20 @@ OpenTable::OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watc
   take_view(std::move(view), {});
 }
 
+OpenTable::Reader::~Reader() {
+  if (id == 0) return;
+  pb::Request request;
+  request.set_close_table(id);
+  client.notify_leader(request);
+}
+
 void OpenTable::take_view(pb::TableView view, const AskOptions& options) {
   view_ = {std::make_shared<const pb::TableView>(std::move(view))};
   for (const pb::RangeView& range : view_.head->ranges()) view_.ranges.push_back(&range);
-  pin_.emplace(client_, summary().job(), Pin::Use::kRead);
+  pins_.clear();
+  if (versions().empty()) pins_.emplace_back(client_, summary().job(), Pin::Use::kRead);
+  for (const pb::Table::Version& version : versions())
+    pins_.emplace_back(client_, version.job(), Pin::Use::kRead);
   view_.taken_down = share_taken_down(client_, taken_down_offer(), options);
 }
 

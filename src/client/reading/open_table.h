@@ -35,11 +35,12 @@ class OpenTable {
  public:
   // Opens the ranges that overlap the bounds and have the part. Without bounds, it also lists the spread
   // copy. If only keys will be read, the summary may lack how safe they are, and no leader is needed.
-  // Only a TableSet can read a view of several tables.
+  // Only a TableSet can read a view of several tables. It opens each at the `version` that the view names.
   enum class Purpose : uint8_t { kInspect, kRead, kReadTableOrView, kCompare };
   OpenTable(ClusterClient& client, const std::string& name,
             const std::optional<KeyBounds>& bounds = KeyBounds{}, std::optional<uint64_t> part = std::nullopt,
-            ReadWatcher watcher = {}, Purpose purpose = Purpose::kRead);
+            ReadWatcher watcher = {}, Purpose purpose = Purpose::kRead,
+            const pb::Table::Version* version = nullptr);
   // Some ranges of a version that another client has opened.
   OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watcher = {});
 
@@ -47,7 +48,8 @@ class OpenTable {
   const pb::TableSummary& summary() const { return view_.head->summary(); }
   const pb::Layout& layout() const { return view_.head->layout(); }
   const auto& spread_copy() const { return view_.head->spread_copy(); }
-  const auto& tables() const { return view_.head->tables(); }               // if it is a view of them
+  const auto& tables() const { return view_.head->tables(); }      // if it is a view of them
+  const auto& versions() const { return view_.head->versions(); }  // of those; empty for one that is missing
   const std::string& splitters() const { return view_.head->splitters(); }  // only for kCompare
   // As of its opening.
   const HiddenKeys& taken_down() const { return view_.taken_down->keys; }
@@ -73,13 +75,25 @@ class OpenTable {
   double delay_of(NodeId node) const;
   void record_delay(NodeId node, double ms_per_byte);
 
-  HotPages* hot_pages() const { return pin_ ? nullptr : &client_.views()->pages(); }  // if its view is cached
+  // Null unless its view is cached.
+  HotPages* hot_pages() const { return pins_.empty() ? &client_.views()->pages() : nullptr; }
   ReadModels& models() { return models_; }
 
   // Held while a range is read only to find its parts, so that a listing takes the memory of one read.
   std::mutex& cutting() { return cutting_; }
 
  private:
+  // Tells the leader when the read has ended, or a busy table would keep every version that was read lately.
+  struct Reader {
+    explicit Reader(ClusterClient& cluster) : client(cluster) {}
+    Reader(const Reader&) = delete;
+    Reader& operator=(const Reader&) = delete;
+    ~Reader();
+
+    ClusterClient& client;
+    uint64_t id = 0;  // until it has asked the leader
+  };
+
   void take_view(pb::TableView view, const AskOptions& options);
 
   ClusterClient& client_;
@@ -93,7 +107,8 @@ class OpenTable {
     double lasting = 0;
   };
   std::map<NodeId, Delay> delays_;
-  std::optional<Pin> pin_;
+  Reader reader_{client_};
+  std::vector<Pin> pins_;  // of its version, or of those that a view names
 };
 
 }  // namespace prefixsort

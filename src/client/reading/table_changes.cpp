@@ -43,6 +43,9 @@ pb::TableSummary TableChanges::summary() const {
   pb::TableSummary both = after_.summary();
   both.set_job(
       checksum(fmt::format("{} {}", before_.summary().job(), before_.summary().takedowns()), both.job()));
+  // Even a takedown that a version has applied hides keys of the other.
+  for (const OpenTable* one : {&before_, &after_})
+    both.set_job(checksum(one->taken_down_offer().SerializeAsString(), both.job()));
   return both;
 }
 

@@ -1,7 +1,6 @@
 #include "client/reading/table_set.h"
 
 #include "base/checksum.h"
-#include "base/clock.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -22,7 +21,12 @@ TableSet::TableSet(ClusterClient& client, const std::string& name, const Options
     options.permit(name);
     return;
   }
-  std::ranges::for_each(head().tables(), options.permit);
+  try {
+    std::ranges::for_each(head().tables(), options.permit);
+  } catch (const std::exception&) {
+    options.permit(name);  // so that the refusal names none of its tables
+    fail(Fault::kForbidden, "this token is not for all tables of view {}", name);
+  }
   if (options.part) fail(Fault::kUsage, "{} is a view, which has no parts; read it by keys", name);
   open_tables(options);
   add_up();
@@ -35,25 +39,21 @@ TableSet::TableSet(ClusterClient& client, const pb::TableView& head,
   if (is_view()) add_up();
 }
 
-// The versions must have been current together. Otherwise keys that are merged into one table, and then
-// removed from another, could be missed in both.
-void TableSet::open_tables(const Options& options) try {
-  ClusterClient& client = head().client();
-  const auto is_current = [&](const Member& one) {
-    const pb::TableSummary& opened = one.table.summary();
-    return OpenTable(client, opened.name(), KeyBounds{opened_.from, opened_.from}).summary().job() ==
-           opened.job();
-  };
-  const int64_t deadline_ms = steady_ms() + kClientPatienceMs;
-  do {
-    if (steady_ms() > deadline_ms)
-      fail(Fault::kUnreachable, "its tables change faster than they can be opened; try again");
-    tables_.clear();
-    for (const std::string& table : head().tables())
-      tables_.emplace_back(client, table, opened_, std::nullopt, options.watcher);
-  } while (!std::all_of(tables_.begin(), std::prev(tables_.end()), is_current));
-} catch (const Error& error) {
-  fail(error.fault(), "cannot read view {}: {}", head().summary().name(), error.what());
+// The head names versions and takedowns of one moment. With later versions, keys that are merged into one
+// table and then removed from another could be missed in both, and keys that came after their takedown be
+// shown.
+void TableSet::open_tables(const Options& options) {
+  const std::string& name = head().summary().name();
+  if (head().versions().size() != head().tables().size())
+    fail(Fault::kFailed, "cannot read view {}: the leader is of an earlier release; upgrade it", name);
+  for (int at = 0; const std::string& table : head().tables()) {
+    const pb::Table::Version& version = head().versions()[at++];
+    if (version.job() == 0)
+      fail(Fault::kMissing, "cannot read view {}: there is no table named {}; `prefixsort ls` shows them",
+           name, table);
+    tables_.emplace_back(head().client(), table, opened_, std::nullopt, options.watcher,
+                         OpenTable::Purpose::kRead, &version);
+  }
 }
 
 void TableSet::add_up() {

@@ -13,10 +13,11 @@ struct SharedList {
 
 std::shared_ptr<SharedList> find_or_add(const pb::HiddenList& list) {
   static std::mutex mutex;
-  static std::map<std::string, std::weak_ptr<SharedList>> lists;
+  static std::map<std::pair<uint64_t, std::string>, std::weak_ptr<SharedList>> lists;
   const std::lock_guard lock(mutex);
   std::erase_if(lists, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<SharedList>& known = lists[list.SerializeAsString()];
+  // Not by its table's name, since many views may have the same takedowns.
+  std::weak_ptr<SharedList>& known = lists[{list.takedowns_hash(), list.bounds().SerializeAsString()}];
   std::shared_ptr<SharedList> shared = known.lock();
   if (!shared) known = shared = std::make_shared<SharedList>();
   return shared;

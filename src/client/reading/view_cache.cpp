@@ -1,5 +1,7 @@
 #include "client/reading/view_cache.h"
 
+#include <set>
+
 #include "catalog/boot_clock.h"
 
 namespace prefixsort {
@@ -33,10 +35,24 @@ AskOptions ViewCache::ask_options() {
   return {.check = check, .takes_stand_in = true};
 }
 
-uint64_t ViewCache::tables_bytes() const {
+uint64_t ViewCache::outlines_bytes() const {
   uint64_t bytes = 0;
-  for (const auto& [name, table] : tables_)
-    bytes += (table->value ? table->value->bytes : 0) + (table->taken_down ? table->taken_down->bytes : 0);
+  for (const auto& [name, table] : tables_) {
+    if (!table->value) continue;
+    bytes += table->value->bytes;
+    if (table->taken_down && !table->value->view.taken_down().has_list()) bytes += table->taken_down->bytes;
+  }
+  return bytes;
+}
+
+uint64_t ViewCache::lists_bytes(const TakenDown* but) const {
+  std::set<const TakenDown*> seen = {nullptr, but};
+  uint64_t bytes = 0;
+  for (const auto& [name, table] : tables_) {
+    if (table->value && table->value->view.taken_down().has_list() &&
+        seen.insert(table->taken_down.get()).second)
+      bytes += table->taken_down->bytes;
+  }
   return bytes;
 }
 
@@ -47,7 +63,7 @@ std::optional<SharedView> ViewCache::open(const std::string& name, const KeyBoun
   if (found == tables_.end()) {
     std::erase_if(tables_,
                   [](const auto& entry) { return entry.second.use_count() == 1 && !entry.second->value; });
-    if (tables_bytes() > host_.view_bytes / 2) return std::nullopt;
+    if (outlines_bytes() > host_.view_bytes / 2) return std::nullopt;
     found = tables_.emplace(name, std::make_shared<Table>()).first;
   }
   const std::shared_ptr<Table> table = found->second;
@@ -128,7 +144,8 @@ void ViewCache::refresh(const std::string& name, Table& table) {
     // A read that needs it will ask, and tell its client.
   }
   const std::lock_guard lock(mutex_);
-  if (taken_down && outline->view.summary().takedowns() == table.value->view.summary().takedowns())
+  if (taken_down && outline->view.summary().takedowns() == table.value->view.summary().takedowns() &&
+      lists_bytes(taken_down.get()) <= host_.view_bytes / 2)
     table.taken_down = std::move(taken_down);
   table.is_refreshing = false;
 }

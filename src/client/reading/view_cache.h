@@ -76,7 +76,10 @@ class ViewCache {
   pb::TableView fetch_group(const pb::TableView& outline, uint32_t number);
   AskOptions ask_options();
   // These need `mutex_`.
-  uint64_t tables_bytes() const;
+  uint64_t outlines_bytes() const;
+  uint64_t lists_bytes(
+      const TakenDown* but = nullptr) const;  // of long lists of takedowns, which names share
+  uint64_t tables_bytes() const { return outlines_bytes() + lists_bytes(); }
   void drop_groups(int64_t unused_ms);
 
   ClusterClient& client_;

@@ -15,9 +15,16 @@ namespace prefixsort {
 // since its holder cannot renew it at other times: while the nodes report to a new leader, or in a stall.
 class Pins {
  public:
-  void renew(uint64_t job) { renewed_ms_[job] = served_ms_; }
+  // A reader that gives its id may end its own pins early.
+  void renew(uint64_t job, uint64_t reader = 0) { renewed_ms_[job][reader] = served_ms_; }
+  // Returns whether that has freed a job.
+  bool close(uint64_t reader) {
+    if (reader == 0) return false;
+    for (auto& [job, readers] : renewed_ms_) readers.erase(reader);
+    return free_unused();
+  }
   void renew_as_of(uint64_t job, int64_t ago_ms) {
-    int64_t& renewed_ms = renewed_ms_.try_emplace(job, INT64_MIN).first->second;
+    int64_t& renewed_ms = renewed_ms_[job].try_emplace(0, INT64_MIN).first->second;
     renewed_ms = std::max(renewed_ms, served_ms_ - ago_ms);
   }
   // For look-ups, which begin again if their version has gone.
@@ -27,19 +34,24 @@ class Pins {
   }
   void release(uint64_t job) { renewed_ms_.erase(job); }
   bool holds(uint64_t job) const { return renewed_ms_.contains(job); }
-  const std::map<uint64_t, int64_t>& all() const { return renewed_ms_; }
+  const auto& all() const { return renewed_ms_; }
 
   // Call at each turn in which requests are served. Returns whether a pin has lapsed.
   bool age(int64_t now_ms) {
     served_ms_ += std::min(now_ms - std::exchange(aged_ms_, now_ms).value_or(now_ms), kLeaderStallMs);
-    return std::erase_if(renewed_ms_,
-                         [&](const auto& pin) { return served_ms_ - pin.second >= lapse_ms(); }) > 0;
+    for (auto& [job, readers] : renewed_ms_)
+      std::erase_if(readers, [&](const auto& pin) { return served_ms_ - pin.second >= lapse_ms(); });
+    return free_unused();
   }
 
  private:
+  bool free_unused() {
+    return std::erase_if(renewed_ms_, [](const auto& job) { return job.second.empty(); }) > 0;
+  }
   static int64_t lapse_ms() { return std::max(hastened(kPinMs), 8 * kLeaderStallMs); }
 
-  std::map<uint64_t, int64_t> renewed_ms_;  // on the clock of `served_ms_`
+  // By job and reader, on the clock of `served_ms_`.
+  std::map<uint64_t, std::map<uint64_t, int64_t>> renewed_ms_;
   int64_t served_ms_ = 0;
   std::optional<int64_t> aged_ms_;
 };

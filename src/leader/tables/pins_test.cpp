@@ -26,6 +26,16 @@ TEST(PinsTest, AStallOfTheLeaderIsNotHeldAgainstTheClient) {
   EXPECT_EQ(time_to_lapse_ms(pins, 10 * kPinMs), kPinMs - kLeaderStallMs);
 }
 
+TEST(PinsTest, AReaderEndsOnlyItsOwnPins) {
+  Pins pins;
+  for (const uint64_t job : {1, 2, 3}) pins.renew(job, 7);
+  pins.renew(2, 8);
+  pins.renew(3);
+  EXPECT_TRUE(pins.close(7));
+  EXPECT_FALSE(pins.close(0));
+  for (const uint64_t job : {1, 2, 3}) EXPECT_EQ(pins.holds(job), job != 1);
+}
+
 TEST(PinsTest, ARenewedPinOutlivesTheOthers) {
   Pins pins;
   pins.renew(2);

@@ -13,26 +13,6 @@ pb::Removals removals_seen(const Records& records) {
   return records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
 }
 
-void write_once(Records& records, uint64_t request, uint64_t ticket,
-                const std::function<Records::Change()>& make_change) {
-  constexpr int kRequestsKept = 1024;
-  pb::Removals seen = removals_seen(records);
-  if (std::ranges::count(seen.requests(), request) > 0) return;
-  if (ticket < seen.forgotten()) {
-    fail(Fault::kTaken,
-         "this request was delayed while over {} others removed or rolled back something, and may already "
-         "have "
-         "been carried out; see `prefixsort ls` before you repeat it",
-         kRequestsKept);
-  }
-  if (seen.requests_size() == kRequestsKept) {
-    seen.mutable_requests()->ExtractSubrange(0, 1, nullptr);
-    seen.set_forgotten(seen.forgotten() + 1);
-  }
-  seen.add_requests(request);
-  records.write(make_change().put("removals", 0, seen), {});
-}
-
 Records::Change mark_open_jobs(const Records& records, const std::string& table,
                                void (pb::JobRecord::*mark)(bool)) {
   Records::Change change;
@@ -59,6 +39,25 @@ pb::Ticket give_ticket(const Records& records) {
   pb::Ticket ticket;
   ticket.set_number(seen.forgotten() + seen.requests_size());
   return ticket;
+}
+
+void write_once(Records& records, uint64_t request, uint64_t ticket,
+                const std::function<Records::Change()>& make_change) {
+  constexpr int kRequestsKept = 1024;
+  pb::Removals seen = removals_seen(records);
+  if (std::ranges::count(seen.requests(), request) > 0) return;
+  if (ticket < seen.forgotten()) {
+    fail(Fault::kTaken,
+         "this request was delayed while over {} others changed tables or views, and may already have been "
+         "carried out; see `prefixsort ls` before you repeat it",
+         kRequestsKept);
+  }
+  if (seen.requests_size() == kRequestsKept) {
+    seen.mutable_requests()->ExtractSubrange(0, 1, nullptr);
+    seen.set_forgotten(seen.forgotten() + 1);
+  }
+  seen.add_requests(request);
+  records.write(make_change().put("removals", 0, seen), {});
 }
 
 void remove_once(Records& records, const pb::Remove& request) {
@@ -111,6 +110,12 @@ void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec) {
 
 const std::string& table_of(const pb::JobRecord& record) {
   return record.has_spec() ? record.spec().table() : record.loading_for();
+}
+
+bool has_open_job(const Records& records, const std::string& table) {
+  return std::ranges::any_of(records.jobs(), [&](const auto& entry) {
+    return entry.second.state() <= pb::JOB_RUNNING && table_of(entry.second) == table;
+  });
 }
 
 }  // namespace prefixsort

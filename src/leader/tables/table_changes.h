@@ -10,6 +10,8 @@
 namespace prefixsort {
 
 pb::Ticket give_ticket(const Records& records);
+void write_once(Records& records, uint64_t request, uint64_t ticket,
+                const std::function<Records::Change()>& make_change);
 void remove_once(Records& records, const pb::Remove& request);
 void roll_back_once(Records& records, const pb::Rollback& request);
 
@@ -22,5 +24,7 @@ void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec);
 
 // That of a job, or of the job that an upload will become.
 const std::string& table_of(const pb::JobRecord& record);
+// Whether a job or an upload may yet make or change this table.
+bool has_open_job(const Records& records, const std::string& table);
 
 }  // namespace prefixsort

@@ -29,7 +29,8 @@ class TableManager {
   };
   void advance(int64_t now_ms, Jobs jobs);
 
-  void pin(uint64_t job) { pins_.renew(job); }
+  void pin(uint64_t job, uint64_t reader = 0) { pins_.renew(job, reader); }
+  void close(uint64_t reader) { has_work_ |= pins_.close(reader); }
   void pin_briefly(uint64_t job) { pins_.renew_briefly(job); }
   void unpin(uint64_t job) {
     pins_.release(job);

@@ -3,6 +3,7 @@
 #include "exchange/planning/plan.h"
 #include "job/planning/listed_keys.h"
 #include "job/versions.h"
+#include "leader/tables/takedown_limit.h"
 #include "leader/tables/takedowns.h"
 #include "leader/tables/version_view.h"
 #include "leader/tables/views.h"
@@ -150,14 +151,18 @@ pb::VersionList list_versions(LeaderContext& context, TableManager& tables, cons
 }
 
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
-  if (auto head = open_view(context.records, context.hidden, request)) return *head;
-  const pb::Table::Version version = version_named(context.records, request.name());
+  if (auto head = open_view(context.records, context.hidden, request)) {
+    for (const pb::Table::Version& version : head->versions())
+      if (version.job() != 0 && !request.has_held_outline()) tables.pin(version.job(), request.reader());
+    return *head;
+  }
+  const pb::Table::Version version = version_named(context.records, request);
   const uint64_t job = version.job();
   ReplicaRepairer& repairer = tables.repairer(job);
   pb::TableView view =
       view_of(context, repairer).open(request, version.number(), context.records, context.hidden);
   if (request.has_held_outline()) return view;
-  tables.pin(job);
+  tables.pin(job, request.reader());
   *view.mutable_summary() = summarize(context, repairer, view.summary().name(), version.number());
   if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
   for (const auto& [node, name] : list_files(job, context.files.of_job(job))) {

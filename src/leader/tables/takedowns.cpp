@@ -1,9 +1,13 @@
 #include "leader/tables/takedowns.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "base/haste.h"
 #include "base/log.h"
+#include "leader/tables/table_changes.h"
+#include "leader/tables/table_rights.h"
+#include "leader/tables/takedown_limit.h"
 #include "leader/tables/views.h"
 
 namespace prefixsort {
@@ -13,32 +17,29 @@ namespace {
 constexpr uint64_t kMostKeptBytes = 2 << 10;
 constexpr int64_t kPiecePatienceMs = 600'000;
 
-constexpr unsigned kIdBits = 32;
+constexpr size_t kRecordsPerWrite = 64;
 
-std::vector<std::string> name_and_tables(const Records& records, const std::string& name) {
-  std::vector<std::string> names = {name};
-  if (const auto view = find_view(records, name))
-    names.insert(names.end(), view->tables().begin(), view->tables().end());
-  return names;
-}
+constexpr unsigned kIdBits = 32;
 
 // Takedowns outlast their table, but a name that has never had one, nor is about to, is more likely a slip.
 void check_is_known(const Records& records, const std::string& name) {
-  const auto loads_it = [&](const auto& job) {
-    return job.second.state() == pb::JOB_LOADING && job.second.loading_for() == name;
-  };
-  if (records.takedowns(name).empty() && !find_view(records, name) &&
-      std::ranges::none_of(records.jobs(), loads_it))
+  if (records.takedowns(name).empty() && !records.views().contains(name) && !has_open_job(records, name))
     records.table(name);
 }
 
-// The most that a reader holds, of the table or of a view that has it.
-uint64_t most_listed_bytes(const Records& records, const std::string& table) {
-  uint64_t bytes = listed_bytes_in_force(records, table);
-  for (const pb::ViewList all = list_views(records); const pb::View& view : all.views())
-    if (std::ranges::count(view.tables(), table) > 0)
-      bytes = std::max(bytes, listed_bytes_in_force(records, view.name()));
-  return bytes;
+uint64_t last_id(const Records& records, const std::string& name) {
+  const Records::Takedowns& takedowns = records.takedowns(name);
+  return takedowns.empty() ? 0 : takedowns.rbegin()->first;
+}
+
+pb::Takedown as_stored(const Records& records, const Records::Takedown& held) {
+  return records.get<pb::Takedown>("takedown", held.record.request()).value_or(pb::Takedown());
+}
+
+void add_reach(pb::Takedown& takedown, const std::string& table, uint64_t id) {
+  pb::Takedown::Reach& reach = *takedown.add_reaches();
+  reach.set_table(table);
+  reach.set_id(id);
 }
 
 Records::Change drop_pieces(const Records& records, uint64_t request) {
@@ -68,19 +69,15 @@ void step_towards(Records& records, const std::string& table, uint64_t request,
   }
 }
 
-// Of `listed_bytes`, the leader holds `held_bytes` already.
-void check_fits(LeaderContext& context, const std::string& table, uint64_t listed_bytes,
-                uint64_t held_bytes) {
-  context.memory.check((3 * listed_bytes) - held_bytes);
-  check_hidden_bytes(listed_bytes + most_listed_bytes(context.records, table),
-                     context.host.cluster->memory_bytes);
-}
-
 // The room that pieces have taken on the disks comes back only when the logs are compacted.
 void add_piece(LeaderContext& context, const std::string& table, const pb::TakedownPiece& piece) {
   const std::string kind = Records::piece_kind(piece.request());
   if (context.records.has(kind, piece.number())) return;
-  if (piece.number() == 0) check_fits(context, table, piece.listed_bytes(), 0);
+  if (piece.number() == 0) {
+    context.memory.check(3 * piece.listed_bytes());
+    check_hidden_bytes(piece.listed_bytes() + total_bytes(lists_in_force(context.records, {table})),
+                       context.host.cluster->memory_bytes);
+  }
   context.memory.check(piece.bytes().size());
   context.records.write(Records::Change().put(kind, piece.number(), piece).expect(piece.whole_bytes()), {});
 }
@@ -89,10 +86,18 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
   Records& records = context.records;
   const pb::HiddenKeys hidden = records.hidden_of(takedown);
   const uint64_t bytes = HiddenKeys(hidden).listed_bytes();
-  check_fits(context, table, bytes,
-             takedown.pieces() == 0 ? 0 : std::min<uint64_t>(bytes, hidden.ByteSizeLong()));
-  takedown.set_id(records.takedowns(table).size() + 1);
+  // The leader holds the pieces already.
+  context.memory.check((3 * bytes) -
+                       (takedown.pieces() == 0 ? 0 : std::min<uint64_t>(bytes, hidden.ByteSizeLong())));
+  check_hidden_bytes(bytes + total_bytes(lists_in_force(records, {table})),
+                     context.host.cluster->memory_bytes);
+  check_lists_fit(records, name_and_tables(records, table), {{Records::digest_of(hidden), bytes}},
+                  context.host.cluster->memory_bytes);
+  takedown.set_id(last_id(records, table) + 1);
   takedown.set_table(table);
+  takedown.clear_reaches();
+  for (const std::string& reached : name_and_tables(records, table))
+    if (reached != table) add_reach(takedown, reached, last_id(records, reached) + 1);
   if (takedown.added_unix_ms() == 0) takedown.set_added_unix_ms(context.host.unix_ms());  // or it is restored
   takedown.clear_lifted_unix_ms();
   write(records, takedown);
@@ -101,14 +106,14 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
 // A job must leave out the same keys on all nodes, so its takedowns keep theirs. An upload may yet need one
 // of its base's that is lifted meanwhile: see `takedowns_to_apply`.
 bool is_applied(const Records& records, const pb::Takedown& takedown) {
+  const std::map<std::string, uint64_t> ids = Records::ids_of(takedown);
   return std::ranges::any_of(records.jobs(), [&](const auto& entry) {
     const pb::JobRecord& job = entry.second;
-    if (job.state() == pb::JOB_LOADING && job.loading_for() == takedown.table()) {
-      const auto files = records.get<pb::InputFiles>("files", job.offered_base());
-      return files && std::ranges::binary_search(to_ids(files->takedowns()), takedown.id());
-    }
-    return job.state() <= pb::JOB_RUNNING && job.spec().table() == takedown.table() &&
-           std::ranges::binary_search(to_ids(job.takedowns()), takedown.id());
+    if (job.state() > pb::JOB_RUNNING || !ids.contains(table_of(job))) return false;
+    const uint64_t id = ids.at(table_of(job));
+    if (job.state() != pb::JOB_LOADING) return std::ranges::binary_search(to_ids(job.takedowns()), id);
+    const auto files = records.get<pb::InputFiles>("files", job.offered_base());
+    return files && std::ranges::binary_search(to_ids(files->takedowns()), id);
   });
 }
 
@@ -127,26 +132,57 @@ pb::Takedown without_lists(const Records::Takedown& held) {
   return takedown;
 }
 
-void lift(LeaderContext& context, const std::string& table, uint64_t id) {
+void lift(LeaderContext& context, const std::string& table, uint64_t id, const TableRights& rights) {
   Records& records = context.records;
   const auto found = records.takedowns(table).find(id);
   if (found == records.takedowns(table).end())
     fail(Fault::kMissing, "table {0} has no takedown {1}; `prefixsort takedown list {0}` shows them", table,
          id);
-  if (found->second.record.lifted_unix_ms() != 0) return;
-  const Records::Takedown& held = found->second;
-  pb::Takedown takedown =
-      is_applied(records, held.record)
-          ? records.get<pb::Takedown>("takedown", held.record.request()).value_or(pb::Takedown())
-          : without_lists(held);
+  const Records::Takedown& held = *found->second;
+  if (held.record.table() != table) {
+    fail(Fault::kTaken,
+         "takedown {} of {} was added to a view; to end it on all of its tables, run `prefixsort takedown "
+         "lift {} {}`",
+         id, table, held.record.table(), held.record.id());
+  }
+  rights.check(held.record);
+  if (held.record.lifted_unix_ms() != 0) return;
+  pb::Takedown takedown = is_applied(records, held.record) ? as_stored(records, held) : without_lists(held);
   takedown.set_lifted_unix_ms(context.host.unix_ms());
   write(records, takedown);
+}
+
+// The last of a name stays, so that no id is given out twice.
+bool holds_a_count(const Records& records, const pb::Takedown& takedown) {
+  return std::ranges::any_of(Records::ids_of(takedown),
+                             [&](const auto& one) { return last_id(records, one.first) == one.second; });
+}
+
+void forget_longest_lifted(Records& records, std::vector<const Records::Takedown*> lifted,
+                           uint64_t most_bytes) {
+  const auto bytes_of = [&](const Records::Takedown* one) {
+    constexpr uint64_t kEntryBytes = 800;
+    return kEntryBytes + (3 * records.stored_bytes("takedown", one->record.request()));
+  };
+  uint64_t bytes = 0;
+  for (const Records::Takedown* one : lifted) bytes += bytes_of(one);
+  if (bytes <= most_bytes) return;
+  std::ranges::sort(lifted, {}, [](const Records::Takedown* one) { return one->record.lifted_unix_ms(); });
+  Records::Change change;
+  for (size_t count = 0; const Records::Takedown* one : lifted) {
+    if (holds_a_count(records, one->record) || is_applied(records, one->record)) continue;
+    change.drop("takedown", one->record.request());
+    if (++count == kRecordsPerWrite) break;
+  }
+  if (!change.empty()) records.write(change, {});
 }
 
 }  // namespace
 
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request) {
   const std::string& table = request.table();
+  const TableRights rights(context.records, request.permitted());
+  rights.check(table);
   if (request.has_piece()) {
     step_towards(context.records, table, request.piece().request(),
                  [&] { add_piece(context, table, request.piece()); });
@@ -155,30 +191,61 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
   if (request.has_add())
     step_towards(context.records, table, request.add().request(),
                  [&] { add(context, table, request.add()); });
-  if (request.has_lift()) lift(context, table, request.lift());
+  if (request.has_lift()) lift(context, table, request.lift(), rights);
   check_is_known(context.records, table);
   pb::TakedownList list;
   for (const auto& [id, takedown] : context.records.takedowns(table)) {
-    pb::Takedown& listed = *list.add_takedowns() = takedown.record;
-    listed.mutable_hidden()->set_prefixes(takedown.hidden.prefixes.stored());
+    if (takedown->record.table() == table && !rights.cover(takedown->record)) continue;
+    pb::Takedown& listed = *list.add_takedowns() = takedown->record;
+    listed.set_id(id);
+    listed.mutable_hidden()->set_prefixes(takedown->hidden.prefixes.stored());
   }
   return list;
 }
 
-void forget_lifted_lists(Records& records) {
-  for (const auto& [table, takedowns] : records.takedowns_by_table()) {
-    for (const auto& [id, held] : takedowns) {
-      if (held.record.lifted_unix_ms() == 0) continue;
-      const bool has_lists = held.hidden.keys.size() > 0 || held.listed_bytes > kMostKeptBytes;
-      if (!has_lists || is_applied(records, held.record)) continue;
-      try {
-        write(records, without_lists(held));
-      } catch (const Error& error) {
-        if (!records.sound()) throw;
-        log("lifted_takedown_kept", "{}", error.what());
+void extend_takedowns_to_tables(Records& records) {
+  constexpr uint64_t kBytesPerWrite = 128 << 10;
+  std::map<uint64_t, std::map<std::string, uint64_t>> lacking;  // by request
+  std::map<std::string, uint64_t> given;                        // ids, by table
+  for (const auto& [name, view] : records.views()) {
+    for (const auto& [id, held] : records.takedowns(name)) {
+      if (held->record.lifted_unix_ms() != 0) continue;
+      const std::map<std::string, uint64_t> ids = Records::ids_of(held->record);
+      for (const std::string& table : view.tables()) {
+        if (ids.contains(table)) continue;
+        uint64_t& new_id = lacking[held->record.request()][table];
+        if (new_id == 0) new_id = last_id(records, table) + ++given[table];
       }
     }
   }
+  Records::Change change;
+  for (uint64_t bytes = 0; const auto& [request, ids] : lacking) {
+    pb::Takedown takedown = as_stored(records, records.takedowns_by_request().at(request));
+    for (const auto& [table, id] : ids) add_reach(takedown, table, id);
+    change.put("takedown", request, takedown).use_reserve();
+    bytes += takedown.ByteSizeLong();
+    if (bytes < kBytesPerWrite && request != lacking.rbegin()->first) continue;
+    records.write(std::exchange(change, {}), {});
+    bytes = 0;
+  }
+}
+
+void forget_lifted_takedowns(Records& records, uint64_t most_bytes) try {
+  std::vector<pb::Takedown> abridged;
+  std::vector<const Records::Takedown*> lifted;
+  for (const auto& [request, held] : records.takedowns_by_request()) {
+    if (held.record.lifted_unix_ms() == 0) continue;
+    if (held.hidden.keys.size() == 0 && held.listed_bytes <= kMostKeptBytes) {
+      lifted.push_back(&held);
+    } else if (!is_applied(records, held.record)) {
+      abridged.push_back(without_lists(held));
+    }
+  }
+  forget_longest_lifted(records, std::move(lifted), most_bytes);
+  for (const pb::Takedown& takedown : abridged) write(records, takedown);
+} catch (const Error& error) {
+  if (!records.sound()) throw;
+  log("lifted_takedown_kept", "{}", error.what());
 }
 
 void PieceSweeper::sweep(Records& records, int64_t now_ms) {
@@ -194,18 +261,15 @@ void PieceSweeper::sweep(Records& records, int64_t now_ms) {
   progress_ = std::move(open);
 }
 
-uint64_t least_memory_for_takedowns(const Records& records) {
-  uint64_t most_bytes = 0;
-  for (const auto& [table, takedowns] : records.takedowns_by_table())
-    most_bytes = std::max(most_bytes, most_listed_bytes(records, table));
-  return kMemoryPerHiddenByte * most_bytes;
-}
-
 Ids takedowns_in_force(const Records& records, const std::string& table) {
   Ids ids;
+  std::unordered_set<const Records::Takedown*> seen;
   for (uint64_t position = 0; const std::string& name : name_and_tables(records, table)) {
-    for (const auto& [id, takedown] : records.takedowns(name))
-      if (takedown.record.lifted_unix_ms() == 0) ids.push_back((position << kIdBits) + id);
+    for (const auto& [id, takedown] : records.takedowns(name)) {
+      if (takedown->record.lifted_unix_ms() != 0) continue;
+      if (takedown->record.reaches().empty() || seen.insert(takedown).second)
+        ids.push_back((position << kIdBits) + id);
+    }
     ++position;
   }
   return ids;
@@ -220,16 +284,9 @@ std::vector<const Records::Takedown*> find_takedowns(const Records& records, con
         records.takedowns(id >> kIdBits < names.size() ? names[id >> kIdBits] : "");
     const auto one = own.find(static_cast<uint32_t>(id));
     if (one == own.end()) fail(Fault::kConflict, "the takedowns of {} have changed, as by a restore", table);
-    found.push_back(&one->second);
+    found.push_back(one->second);
   }
   return found;
-}
-
-uint64_t listed_bytes_in_force(const Records& records, const std::string& table) {
-  uint64_t bytes = 0;
-  for (const auto* one : find_takedowns(records, table, takedowns_in_force(records, table)))
-    bytes += one->listed_bytes;
-  return bytes;
 }
 
 Ids takedowns_since(const Records& records, const pb::JobRecord& job) {

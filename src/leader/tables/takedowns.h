@@ -7,11 +7,18 @@ namespace prefixsort {
 // A *takedown* hides keys from every reader of a table's name until it is lifted. A submit also leaves them
 // out, while a merge keeps them stored. A job's record names those that it left out, so readers of its
 // version need only be told of the others.
+//
+// A view's takedown *reaches* each of its tables: the one record has an id among that table's takedowns too,
+// and keeps it if the view is removed.
 
 // Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
-// Frees the keys and most prefixes of those that were lifted under a job which has ended since.
-void forget_lifted_lists(Records& records);
+// Lets those in force on each view reach all of its tables. They fall short once a view has been made anew,
+// and as release 0.8.0 stored them.
+void extend_takedowns_to_tables(Records& records);
+// Frees the keys and most prefixes of those that were lifted under a job which has ended since, and forgets
+// the longest lifted once they take more than `most_bytes`.
+void forget_lifted_takedowns(Records& records, uint64_t most_bytes);
 
 // Frees the pieces of takedowns whose clients have gone.
 class PieceSweeper {
@@ -26,15 +33,11 @@ class PieceSweeper {
   std::map<uint64_t, Progress> progress_;  // by request
 };
 
-// With which a node would have accepted those that are in force.
-uint64_t least_memory_for_takedowns(const Records& records);
-
 // A view has its tables' too, with the table's position, counted from 1, in the upper half of each id.
 Ids takedowns_in_force(const Records& records, const std::string& table);
 // Those with such ids. Throws kConflict if one is not there, as after a view was replaced.
 std::vector<const Records::Takedown*> find_takedowns(const Records& records, const std::string& table,
                                                      const Ids& ids);
-uint64_t listed_bytes_in_force(const Records& records, const std::string& table);
 // Those whose keys the job's version may still hold.
 Ids takedowns_since(const Records& records, const pb::JobRecord& job);
 // 0 for none.

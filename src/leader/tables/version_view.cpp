@@ -75,17 +75,22 @@ pb::TableView VersionView::open(const pb::OpenTable& request, uint64_t number, c
     for (uint32_t at = first; at <= last; ++at)
       if (version_.range(at).parts() > 0) *view.add_ranges() = range(at);
   }
-  if (summary.takedowns() == 0) return view;
+  // What it is compared with may have the keys that this version has left out.
+  const Ids takedowns = request.wants_splitters() ? takedowns_in_force(records, summary.name())
+                                                  : takedowns_since(records, version_.record);
+  if (takedowns.empty()) return view;
   // Readers of one range share its list, and the others that of the whole table.
-  const Bounds shared =
-      view.ranges_size() == 1 ? Bounds::of_range(version_.splitters, view.ranges(0).range()) : Bounds();
-  *view.mutable_taken_down() = hidden.offer(summary.name(), takedowns_since(records, version_.record),
-                                            request.has_part() ? shared : bounds, shared);
+  const Bounds shared = view.ranges_size() == 1 && !request.wants_splitters()
+                            ? Bounds::of_range(version_.splitters, view.ranges(0).range())
+                            : Bounds();
+  *view.mutable_taken_down() =
+      hidden.offer(summary.name(), takedowns, request.has_part() ? shared : bounds, shared);
   return view;
 }
 
-pb::Table::Version version_named(const Records& records, const std::string& name) {
-  const auto [table, number] = VersionName::parse(name);
+pb::Table::Version version_named(const Records& records, const pb::OpenTable& request) {
+  if (request.has_version()) return request.version();
+  const auto [table, number] = VersionName::parse(request.name());
   return find_version(records.table(table), table, number);
 }
 
@@ -112,6 +117,9 @@ pb::TableView Outlines::get(const pb::OpenTable& request, Stamp stamp, int64_t n
     found = by_name_.emplace(request.name(), make()).first;
     if (const pb::TableSummary& made = found->second.summary(); found->second.groups_size() > 0)
       tables_[made.job()] = made.name();
+    for (int at = 0; at < found->second.versions_size(); ++at)
+      if (const uint64_t job = found->second.versions(at).job(); job != 0)
+        tables_[job] = found->second.tables(at);
     found->second.set_checksum(checksum(found->second.SerializeAsString()) | 1);
   }
   pb::TableView outline =

@@ -25,8 +25,8 @@ class VersionView {
   Place place_;
 };
 
-// The version that NAME or NAME@NUMBER stands for. Throws kMissing.
-pb::Table::Version version_named(const Records& records, const std::string& name);
+// The version that is asked for, by NAME, by NAME@NUMBER or through a view. Throws kMissing.
+pb::Table::Version version_named(const Records& records, const pb::OpenTable& request);
 
 // After a commit all nodes ask for the same outline, which takes a pass over the ranges to make.
 class Outlines {

@@ -1,5 +1,6 @@
 #include "node/serving/stand_in.h"
 
+#include "job/versions.h"
 #include "leader/tables/version_view.h"
 #include "leader/tables/views.h"
 #include "protocol/calls.h"
@@ -78,6 +79,7 @@ struct StandIn::Loaded {
   Records records;
   HiddenLists hidden;
   Outlines outlines;
+  SharedLayers layers;
   std::map<uint64_t, StoredVersion> versions;
   std::optional<Holdings> holdings;
 };
@@ -123,10 +125,17 @@ std::set<uint64_t> StandIn::versions_to_pin(const std::vector<Asking>& calls) co
   std::set<uint64_t> jobs;
   for (const Asking& one : calls) {
     if (!one.request->has_open_table() || one.request->open_table().has_held_outline()) continue;
+    const Records& records = loaded_->records;
+    const pb::OpenTable& open = one.request->open_table();
     try {
-      jobs.insert(version_named(loaded_->records, one.request->open_table().name()).job());
+      if (const auto view = find_view(records, open.name())) {
+        for (const std::string& table : view->tables())
+          jobs.insert(current_version(records.table(table)).job());
+      } else {
+        jobs.insert(version_named(records, open).job());
+      }
     } catch (const Error&) {
-      // It is a view, or its answer will say what is wrong.
+      // Its answer will say what is wrong.
     }
   }
   return jobs;
@@ -138,7 +147,7 @@ std::string StandIn::answer(const pb::Request& request) {
     return loaded.hidden.read(request.read_hidden(), steady_ms()).SerializeAsString();
   const auto view_of = [&](uint64_t job) {
     if (!loaded.versions.contains(job))
-      loaded.versions.emplace(job, load_version(loaded.records, job)).first->second.add_up();
+      loaded.versions.emplace(job, load_version(loaded.records, job, &loaded.layers)).first->second.add_up();
     if (!loaded.holdings || loaded.holdings->is_old()) loaded.holdings.emplace(node_);
     // A range without holders is not cached, but opened by itself.
     const bool waits = request.has_open_table() && !request.open_table().has_held_outline();
@@ -149,7 +158,7 @@ std::string StandIn::answer(const pb::Request& request) {
   const pb::OpenTable& open = request.open_table();
   const auto make = [&] {
     if (auto head = open_view(loaded.records, loaded.hidden, open)) return *head;
-    const pb::Table::Version version = version_named(loaded.records, open.name());
+    const pb::Table::Version version = version_named(loaded.records, open);
     return view_of(version.job()).open(open, version.number(), loaded.records, loaded.hidden);
   };
   return (open.has_held_outline() ? loaded.outlines.get(open, snapshot_.stamp, steady_ms(), make) : make())
