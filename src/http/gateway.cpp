@@ -127,6 +127,10 @@ Gateway::Slot Gateway::take_turn() {
       std::array{take_transfer_place(), turns_.take(kWaitForTurn, "transfers")});
 }
 
+Gateway::Slot Gateway::only_place_of(const Slot& turn) {
+  return static_cast<const std::array<Slot, 2>*>(turn.get())->front();
+}
+
 // A refusal waits too, or clients that retry at once would take the cores just the same.
 Gateway::Slot Gateway::take_lookup_turn() {
   ShortQueues::note_lookup();

@@ -38,6 +38,8 @@ class Gateway {
   using Slot = std::shared_ptr<void>;
   // The memory to move any amount of keys, at the client's pace. Waits a while for it.
   Slot take_turn();
+  // For a transfer that has only to wait from now on.
+  static Slot only_place_of(const Slot& turn);
   // The memory and the CPU to read a few keys. It is never held while waiting for a client.
   Slot take_lookup_turn();
   // The memory to list jobs, tables or the like, which is a share of the leader's.

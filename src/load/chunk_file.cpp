@@ -1,5 +1,6 @@
 #include "load/chunk_file.h"
 
+#include <sys/mman.h>
 #include <zstd.h>
 
 #include <memory>
@@ -102,6 +103,12 @@ uint64_t digest_chunk(File chunk) {
 }
 
 bool starts_as_chunk(const File& file) { return file.read_at(0, kFrameStart.size()) == kFrameStart; }
+
+ChunkFile::ChunkFile(const Path& scratch)
+    : file_(scratch.empty() ? File(::memfd_create("chunk", MFD_CLOEXEC), "a chunk in memory")
+                            : File::temporary(scratch)) {
+  if (!file_.is_open()) fail(Fault::kFailed, "cannot hold a chunk in memory: {}", describe_errno(errno));
+}
 
 void ChunkFile::add(std::string_view lines) {
   const std::string frame = pack_frame(lines);

@@ -27,7 +27,8 @@ bool is_trailer(std::string_view frame);
 //   5c 2a 4d 18 | 8:4 | sum of each frame's checksum, seeded with its offset:8
 class ChunkFile {
  public:
-  explicit ChunkFile(const Path& scratch) : file_(File::temporary(scratch)) {}
+  // Without a folder, it is built in memory.
+  explicit ChunkFile(const Path& scratch);
 
   // Appends one frame. Every line ends with LF. Thread-safe.
   void add(std::string_view lines);

@@ -10,16 +10,24 @@ namespace {
 
 constexpr std::string_view kKind = "appended";
 
-bool is_discarded(const Records& records, const pb::AppendRecord& posts) {
+// A submit or a restore that came since may have had the same lines in its input.
+void note_fate(const Records& records, const pb::AppendRecord& posts, pb::PostStates::State& state) {
   const pb::Table table = records.table_or_empty(posts.table());
-  return current_version(table).first_append() != posts.first_append() ||
-         is_rolled_back(table, posts.version());
+  const pb::Table::Version current = current_version(table);
+  const bool is_same_line = current.first_append() == posts.first_append();
+  state.set_is_discarded(current.number() < posts.version() ||
+                         (is_same_line && is_rolled_back(table, posts.version())));
+  state.set_is_replaced(!is_same_line && !state.is_discarded());
 }
+
+[[noreturn]] void refuse_repeat() { fail(Fault::kTaken, "one of its posts may have been committed already"); }
 
 }  // namespace
 
 AppendLog::AppendLog(LeaderEnv& host, Records& records) : host_(host), records_(records) {
   if (const Ids numbers = records.jobs_with(kKind); !numbers.empty()) first_ = std::ranges::min(numbers);
+  catch_up();
+  zero_ms_ = host.steady_ms() - stored_ms_;
 }
 
 pb::AppendRecord AppendLog::record(uint64_t number) const {
@@ -27,16 +35,17 @@ pb::AppendRecord AppendLog::record(uint64_t number) const {
 }
 
 void AppendLog::catch_up() {
-  for (uint64_t number = first_ + seen_ms_.size(); records_.has(kKind, number); ++number) {
+  for (uint64_t number = first_ + committed_ms_.size(); records_.has(kKind, number); ++number) {
     const pb::AppendRecord latest = record(number);
     for (const uint64_t id : latest.ids()) numbers_[id] = number;
-    seen_ms_.push_back(host_.steady_ms());
+    committed_ms_.push_back(latest.committed_ms());
+    stored_ms_ = std::max(latest.committed_ms(), latest.latest_until_ms());
   }
 }
 
 uint64_t AppendLog::ticket() {
   catch_up();
-  return first_ + seen_ms_.size();
+  return first_ + committed_ms_.size();
 }
 
 pb::PostStates AppendLog::find(const pb::Posts& posts) {
@@ -49,9 +58,10 @@ pb::PostStates AppendLog::find(const pb::Posts& posts) {
     if (found == numbers_.end()) continue;
     const pb::AppendRecord earlier = record(found->second);
     const auto position = std::ranges::find(earlier.ids(), post.id()) - earlier.ids().begin();
-    state.set_had_other_lines(earlier.digests(static_cast<int>(position)) != post.digest());
+    state.set_digest(earlier.digests(static_cast<int>(position)));
+    state.set_had_other_lines(state.digest() != post.digest());
     // One that was committed during this request has taken effect, whatever came next.
-    state.set_is_discarded(found->second < post.ticket() && is_discarded(records_, earlier));
+    if (found->second < post.ticket()) note_fate(records_, earlier, state);
     state.set_job(earlier.job());
     state.set_version(earlier.version());
   }
@@ -60,21 +70,28 @@ pb::PostStates AppendLog::find(const pb::Posts& posts) {
 
 void AppendLog::check(const pb::Posts& posts) {
   const pb::PostStates found = find(posts);
-  if (std::ranges::any_of(found.states(), &pb::PostStates::State::ByteSizeLong))
-    fail(Fault::kTaken, "one of its posts may have been committed already");
+  if (std::ranges::any_of(found.states(), &pb::PostStates::State::ByteSizeLong)) refuse_repeat();
+}
+
+bool AppendLog::has_any(const pb::Posts& posts) {
+  catch_up();
+  return std::ranges::any_of(posts.posts(),
+                             [&](const pb::Post& post) { return numbers_.contains(post.id()); });
 }
 
 void AppendLog::check_room() {
   catch_up();
   constexpr uint64_t kPostBytes = 64;
   constexpr uint64_t kRecordBytes = 256;
-  if ((kPostBytes * numbers_.size()) + (kRecordBytes * seen_ms_.size()) > host_.cluster->memory_bytes / 16)
+  if ((kPostBytes * numbers_.size()) + (kRecordBytes * committed_ms_.size()) >
+      host_.cluster->memory_bytes / 16)
     fail(Fault::kFailed, "the ids of recent appends fill a 16th of --memory; try again later, or raise it");
 }
 
 void AppendLog::add(const pb::JobRecord& job, Records::Change& change) {
-  check(job.spec().append());
+  if (has_any(job.spec().append())) refuse_repeat();
   pb::AppendRecord record;
+  record.set_committed_ms(now_ms());
   record.set_job(job.id());
   record.set_version(job.version());
   record.set_table(job.spec().table());
@@ -91,14 +108,21 @@ void AppendLog::drop_old() {
   catch_up();
   // Many go in one write. The last always stays, since it holds the count.
   constexpr size_t kBatch = 64;
-  if (seen_ms_.size() <= kBatch || host_.steady_ms() - seen_ms_[kBatch - 1] < hastened(kKeptMs)) return;
+  if (committed_ms_.size() <= kBatch) return;
+  const bool is_due = now_ms() - committed_ms_[kBatch - 1] >= hastened(kKeptMs);
   Records::Change change;
-  for (size_t count = 0; count < kBatch; ++count, ++first_, seen_ms_.pop_front()) {
+  if (now_ms() - stored_ms_ >= hastened(kKeptMs) / 20) {
+    pb::AppendRecord latest = record(ticket() - 1);
+    stored_ms_ = now_ms();
+    latest.set_latest_until_ms(stored_ms_);
+    change.put(kKind, ticket() - 1, latest);
+  }
+  for (size_t count = 0; is_due && count < kBatch; ++count, ++first_, committed_ms_.pop_front()) {
     const pb::AppendRecord oldest = record(first_);
     for (const uint64_t id : oldest.ids()) numbers_.erase(id);
     change.drop(kKind, first_);
   }
-  records_.write(change, {});
+  if (!change.empty()) records_.write(change, {});
 }
 
 }  // namespace prefixsort

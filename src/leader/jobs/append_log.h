@@ -11,8 +11,12 @@ namespace prefixsort {
 // The ids of the posts that were committed lately, so that none is committed twice. Each commit of an append
 // writes the record appended/N, with N counted over all tables.
 //
-// A post's *ticket* is what N was when it was first sent. If any record since then has been dropped, the post
-// may have been in it, and is refused. So no clock decides whether a resent post is doubled.
+// A post's *ticket* is what N was when its writer last looked for it. If any record since then has been
+// dropped, the post may have been in it, and is refused. So no clock decides whether a resent post is
+// doubled. Once its job is accepted it needs no ticket, since the queue ends that job as soon as another
+// commits the post.
+//
+// Records age by a clock that runs only while a node leads. Each leader sets it going from the latest record.
 class AppendLog {
  public:
   static constexpr int64_t kKeptMs = 600'000;
@@ -21,6 +25,7 @@ class AppendLog {
 
   uint64_t ticket();
   pb::PostStates find(const pb::Posts& posts);
+  bool has_any(const pb::Posts& posts);
   // Throws kTaken unless all of them may be committed.
   void check(const pb::Posts& posts);
   // Throws if more ids would take the memory that other work needs.
@@ -32,11 +37,14 @@ class AppendLog {
  private:
   pb::AppendRecord record(uint64_t number) const;
   void catch_up();
+  int64_t now_ms() const { return host_.steady_ms() - zero_ms_; }
 
   LeaderEnv& host_;
   Records& records_;
   uint64_t first_ = 0;
-  std::deque<int64_t> seen_ms_;                     // by this leader, for each record from `first_` on
+  int64_t zero_ms_ = 0;                             // of the log's clock, by the host's
+  int64_t stored_ms_ = 0;                           // the latest time that the records have
+  std::deque<int64_t> committed_ms_;                // of each record from `first_` on
   std::unordered_map<uint64_t, uint64_t> numbers_;  // by post
 };
 

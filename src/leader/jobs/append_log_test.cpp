@@ -59,11 +59,15 @@ TEST_F(AppendLogTest, AFullLogRefusesPostsAndDropsNoIdBeforeItsTime) {
   EXPECT_FALSE(has_room());
   EXPECT_EQ(log.find(first).states(0).version(), 1);
 
+  host.now_ms = 5;  // a new leader has another clock, and goes on from the ages that it finds
+  AppendLog successor(host, records_);
+  successor.drop_old();
+  EXPECT_EQ(successor.find(first).states(0).version(), 1);
   ++host.now_ms;
-  log.drop_old();
-  EXPECT_TRUE(has_room());
-  EXPECT_TRUE(log.find(first).states(0).is_too_late());
-  EXPECT_THROW(log.check(first), Error);
+  successor.drop_old();
+  EXPECT_NO_THROW(successor.check_room());
+  EXPECT_TRUE(successor.find(first).states(0).is_too_late());
+  EXPECT_THROW(successor.check(first), Error);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "leader/jobs/job_queue.h"
+#include "leader/tables/table_changes.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -44,7 +45,10 @@ bool JobQueue::is_in_the_way(uint64_t load) const {
   const pb::JobRecord& record = context_.records.job(load);
   if (record.offered_base() != 0 && !is_named(context_.records, record.loading_for(), record.offered_base()))
     return true;
-  const auto is_behind = [&](uint64_t other) { return job_ahead_of(context_.records.job(other)) == load; };
+  const auto is_behind = [&](uint64_t other) {
+    const pb::JobRecord& later = context_.records.job(other);
+    return table_of(later) == table_of(record) && later.sequence() > record.sequence();
+  };
   const auto is_on_drained_node = [&](const auto& chunk) {
     return std::ranges::any_of(chunk.second, [&](NodeId node) { return context_.world.nodes[node].drained; });
   };

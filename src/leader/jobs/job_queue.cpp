@@ -112,18 +112,37 @@ void JobQueue::start_jobs() {
       queued.emplace_back(&context_.records.job(open.job), &open);
     }
   }
-  std::ranges::sort(queued, {}, [](const auto& entry) {
-    return std::pair(-entry.first->spec().priority(), place_of(entry.first));
+  // A job is as urgent as the appends that wait behind it.
+  std::map<std::string, int32_t> urgency;
+  for (const auto& [record, open] : queued)
+    if (record->is_append()) urgency[record->spec().table()] = record->spec().priority();
+  const auto priority_of = [&](const pb::JobSpec& spec) {
+    return urgency.contains(spec.table()) ? urgency.at(spec.table()) : spec.priority();
+  };
+  std::ranges::sort(queued, {}, [&](const auto& entry) {
+    return std::pair(-priority_of(entry.first->spec()), place_of(entry.first));
   });
   const unsigned places = queued.empty() ? 0 : context_.memory.jobs_at_once();
   for (const auto& [record, open] : queued) {
     // One place is kept for an urgent job.
     const bool takes_place = !is_fleeting(*record);
-    if (takes_place && working >= places + (record->spec().priority() > 0 ? 1 : 0)) continue;
+    if (takes_place && working >= places + (priority_of(record->spec()) > 0 ? 1 : 0)) continue;
     if (!open->run && job_ahead_of(*record) != 0) continue;
     open->run ? open->run->set_place(true) : start(*open);
     working += takes_place ? 1 : 0;
   }
+}
+
+// At once, since the id may be forgotten by the time that such a job could start.
+void JobQueue::end_repeated_appends() {
+  Ids repeats;
+  for (const Open& open : open_) {
+    const pb::JobSpec& spec = context_.records.job(open.job).spec();
+    if (!open.run && spec.has_append() && context_.appends.has_any(spec.append()))
+      repeats.push_back(open.job);
+  }
+  for (const uint64_t job : repeats)
+    end_unstarted(job, pb::JOB_FAILED, "one of its posts is committed already");
 }
 
 void JobQueue::advance(int64_t now_ms) {
@@ -137,6 +156,7 @@ void JobQueue::advance(int64_t now_ms) {
     return true;
   });
   last_counts_.advance();
+  end_repeated_appends();
   start_jobs();
   for (const Open& open : open_) {
     if (open.run) open.run->advance(now_ms);

@@ -13,7 +13,8 @@
 namespace prefixsort {
 
 // Takes in jobs and loads, runs a few at a time, and tells clients how they stand. The jobs of one table
-// run one after another, in the order of their submission; an upload takes its place when it begins.
+// run one after another, in the order of their submission; an upload takes its place when it begins,
+// and an append once its lines are stored.
 // Requests throw to refuse. Those that take the call answer it themselves, perhaps later.
 class JobQueue {
  public:
@@ -78,6 +79,7 @@ class JobQueue {
   void choose_nodes(pb::JobRecord& record) const;
   void start(Open& open);
   void start_jobs();
+  void end_repeated_appends();
   Open* find_open(uint64_t job);
   pb::JobRecord loading_record(uint64_t job) const;
   void end_unstarted(uint64_t job, pb::JobState state, const std::string& error);

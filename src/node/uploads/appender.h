@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <list>
 #include <map>
 #include <mutex>
@@ -25,21 +26,41 @@ class Appender {
     std::shared_ptr<const pb::Request> request;
     std::vector<std::shared_ptr<Incoming>> calls;  // a writer that waits long repeats its call
     int64_t heard_ms = 0;
+    uint64_t ticket = 0;  // the latest that its writer has shown
   };
   using Posts = std::list<Post>;
   using QueueName = std::pair<std::string, bool>;  // the table, and `unique`
+  struct Queue {
+    Posts waiting;
+    Posts group;  // being committed. Only its worker adds or drops any
+  };
+  // Room that is kept for a post on its way.
+  struct Promise {
+    QueueName queue;
+    uint64_t bytes = 0;
+    int64_t until_ms = 0;
+  };
 
-  void serve(const QueueName& name);
-  Posts take_group(Posts& queue);
+  // These need `mutex_`.
+  bool join_earlier(const QueueName& name, const pb::Post& post, const std::shared_ptr<Incoming>& call);
+  bool has_room(const QueueName& name, bool counts_promises);
+  void take_group(Queue& queue);
+  void answer(const Post& post, const Reply& reply);
+
+  void work();
   void commit(ClusterClient& client, const QueueName& name, Posts& group);
+  pb::Posts list(const Posts& group);
   // Answers the posts for which `version_of` gives a version or throws, and drops them.
   void settle(Posts& group, const std::function<uint64_t(int position)>& version_of);
 
   NodeContext& node_;
   std::mutex mutex_;
   std::condition_variable arrived_;
-  std::map<QueueName, Posts> queues_;  // each has a thread
-  std::atomic<uint64_t> held_bytes_ = 0;
+  std::map<QueueName, Queue> queues_;
+  std::deque<QueueName> ready_;           // the queues that no worker has
+  std::map<uint64_t, Promise> promises_;  // by post
+  size_t workers_ = 0;
+  uint64_t held_bytes_ = 0;
 };
 
 }  // namespace prefixsort
