@@ -273,9 +273,10 @@ def test_a_backup_builds_on_no_file_that_was_altered(story, harm):
 
 @on_s3
 @pytest.mark.parametrize("harm", ["rots", "is unreadable"])
-def test_damage_that_the_store_does_not_show_is_mended_within_a_round(story, harm):
+@pytest.mark.parametrize("options", [[], ["--quick"]])
+def test_damage_that_the_store_does_not_show_is_mended(story, harm, options):
     story.back_up()
-    pieces, reads, said = story.pieces(1), Counter[str](), []
+    pieces, reads = story.pieces(1), Counter[str]()
 
     def spoil(request):
         name = request.path.split("/", 4)[-1]
@@ -286,10 +287,14 @@ def test_damage_that_the_store_does_not_show_is_mended_within_a_round(story, har
         return None
 
     story.proxy.meddle = spoil
-    for _ in range(30):
-        said.append(story.first.run("backup", story.name, story.place).stderr)
-    assert sum(b"warning" in one for one in said) == 1
-    assert all(reads[name] for name in pieces) and sum(reads[name] for name in pieces) < 2 * len(pieces)
+    nights = []  # whether it warned, and how many of the pieces it read
+    for _ in range(30 if options else 1):
+        reads.clear()
+        said = story.first.run("backup", story.name, story.place, *options).stderr
+        nights.append((b"warning" in said, sum(reads[name] > 0 for name in pieces)))
+        assert (b"has not read" in said) != (b"warning" in said)
+    assert [count for warned, count in nights if warned] == [len(pieces)]
+    assert sum(count for warned, count in nights if not warned) <= len(pieces)
     assert story.restore() == story.text()
 
 
@@ -401,6 +406,23 @@ def test_a_backup_that_was_killed_is_unseen_and_the_same_command_finishes_it(sto
     story.back_up()
     assert receipts() and not set(receipts()) & set(finished)
     assert story.restore() == story.text()
+
+
+@on_s3
+@pytest.mark.parametrize("options", [[], ["--from-scratch"]])
+def test_failed_tries_are_built_on_unless_they_have_keys_that_must_go(story, options):
+    story.proxy.meddle = lambda request: (403, {}, b"") if request.path.endswith("/index-1") else None
+    for verb in ("append", "merge"):
+        story.refusal("backup", story.name, story.place, *options, on=story.first)
+        story.night(verb)
+    story.proxy.reset()
+    drafts = set(story.pieces(1))
+    story.back_up(*options)
+    assert (drafts <= set(story.pieces(1))) != bool(options)
+    assert story.restore() == story.text()
+    story.night()
+    story.back_up()
+    assert "warning" not in story.said and story.restore("--from-scratch") == story.text()
 
 
 @on_s3

@@ -47,7 +47,30 @@ class Spliced final : public Medium {
   std::vector<std::pair<uint64_t, std::function<void(uint64_t, char*, size_t)>>> stretches_;
 };
 
+constexpr size_t kMostHeadBytes = 256;  // with its size
+
+size_t head_bytes(std::string_view piece) { return 1 + static_cast<uint8_t>(piece.at(0)); }
+pb::BackupPiece head_of(std::string_view piece) {
+  return parse<pb::BackupPiece>(piece.substr(1, head_bytes(piece) - 1));
+}
+
 }  // namespace
+
+pb::BackupReply check_chain(const BackupPlace& place, const pb::BackupStep::Check& step) {
+  pb::BackupReply reply;
+  try {
+    for (pb::BackupFile piece = step.top(); piece.chain() != 0 && piece.number() >= step.least_number();) {
+      std::string start;
+      place.read(piece, [&](std::string_view chunk) {
+        if (start.empty()) start = chunk.substr(0, kMostHeadBytes);
+      });
+      piece = head_of(start).parent();
+    }
+  } catch (const Error& error) {
+    reply.set_warning(as_damage(error).what());
+  }
+  return reply;
+}
 
 uint64_t hash_of_segment(const pb::FileName& name, uint64_t digest, uint64_t hash) {
   return checksum(fmt::format("{} {} {}", name.job(), name.id(), digest), hash);
@@ -77,8 +100,9 @@ const KeyFile* Chain::fetch(const IsHeld& is_held) {
       file->write_at(std::exchange(bytes, bytes + chunk.size()), chunk);
     });
     auto whole = std::make_unique<Spliced>(place_.path() + BackupPlace::name_of(head.parent()));
-    const uint64_t start = begin + 1 + static_cast<uint8_t>(file->read_at(begin, 1)[0]);
-    head = parse<pb::BackupPiece>(file->read_at(begin + 1, start - begin - 1));
+    const std::string front = file->read_at(begin, std::min<uint64_t>(kMostHeadBytes, bytes - begin));
+    const uint64_t start = begin + head_bytes(front);
+    head = head_of(front);
     const auto model = model_of(place_, span_);
     whole->add(file, start, start + head.model_offset());
     whole->add(model->stored(), model);
@@ -112,6 +136,8 @@ void add_piece(const BackupPlace& place, uint64_t number, const KeyFile& keys, p
   if (span.has_top()) {
     *head.mutable_parent() = span.top();
     head.set_parent_segments(span.segments());
+    *span.add_earlier_tries() = span.top();
+    if (span.top().number() != number) span.clear_earlier_tries();
   } else if (!model.empty()) {
     span.set_model_id(model.id());
     *span.mutable_model() = BackupPlace::describe(0, number, BackupPlace::give_text(model.stored()));

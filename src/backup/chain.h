@@ -83,6 +83,9 @@ class Chain::Cursor {
   uint64_t steps_ = 0;
 };
 
+// Reads the pieces for their checksums, and warns of the first that is damaged.
+pb::BackupReply check_chain(const BackupPlace& place, const pb::BackupStep::Check& step);
+
 std::shared_ptr<const KeyModel> model_of(const BackupPlace& place, const pb::BackupSpan& span);
 
 // Stores the key file as a piece on top of the span's chain, or as the first of a new one if it has none.

@@ -14,11 +14,17 @@ struct BackupOptions {
   bool from_scratch = false;
   bool verify = false;  // compares every chain with the table
   std::function<void(uint64_t done_bytes, uint64_t all_bytes)> progress = [](auto, auto) {};  // may throw
+  bool quick = false;  // of the old files, it reads only those in doubt, unless it meets damage
 };
 
 struct BackedUp {
   pb::Backup backup;
-  std::string warning;  // of damage to earlier ones
+  std::string damage;  // to earlier ones
+  std::string untidy;  // what went wrong once it was published
+  uint64_t unread_bytes = 0;
+  uint64_t unknown_takedowns = 0;
+
+  std::vector<std::string> warnings() const;
 };
 
 BackedUp back_up(ClusterClient& client, const BackupOptions& options);
@@ -30,7 +36,7 @@ struct RestoreOptions {
   uint64_t number = 0;
   // Is called with the name of the table that was backed up, and may throw to refuse.
   std::function<void(const std::string&)> permit = [](auto&) {};
-  std::function<void(const pb::Backup&)> announce = [](auto&) {};  // the one that was chosen
+  std::function<void(const pb::RestoredFrom&)> announce = [](auto&) {};  // the one that was chosen
 };
 
 // Adds the takedowns, and returns the job to submit. The spec's input is the place.

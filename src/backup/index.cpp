@@ -2,6 +2,8 @@
 
 #include <charconv>
 #include <map>
+#include <mutex>
+#include <regex>
 #include <set>
 
 #include "protocol/rpc.h"
@@ -25,9 +27,20 @@ uint64_t number_in(const std::string& name) {
   return number;
 }
 
+// Drafts end in 16 digits. Release 0.8.0 left out their leading zeros, but beside an index such a name may be
+// an operator's copy with a date.
+bool is_given_by_backups(const std::string& name) {
+  static const std::regex given(
+      R"(index-[1-9]\d*(\.copy|\.probe)?(\.[0-9a-f]{16})*|files/[0-9a-f]{16}-\d+-[0-9a-f]{16}(\.done)?(\.[0-9a-f]{12,16})?)");
+  return std::regex_match(name, given);
+}
+
+// Of indexes, their copies and their drafts.
 std::set<std::string> top_names(const BackupPlace& place) {
   std::set<std::string> names;
-  place.list("", [&](const BackupPlace::Listed& one) { names.insert(one.name); });
+  place.list("", [&](const BackupPlace::Listed& one) {
+    if (!one.is_folder && is_given_by_backups(one.name)) names.insert(one.name);
+  });
   return names;
 }
 
@@ -40,11 +53,12 @@ uint64_t highest_number(const std::set<std::string>& names) {
   return highest;
 }
 
-void remove_if_damaged(const BackupPlace& place, const pb::BackupFile& file) try {
+bool is_sound(const BackupPlace& place, const pb::BackupFile& file) try {
   place.read(file);
+  return true;
 } catch (const Error& error) {
-  if (!is_damage(error)) throw;
-  place.remove(BackupPlace::name_of(file));
+  as_damage(error);
+  return false;
 }
 
 struct ListedChain {
@@ -52,32 +66,71 @@ struct ListedChain {
   uint64_t stamps = 0;
 };
 
-// Up to that backup. Spans take the models that an earlier try at the next has left by their sizes alone, so
-// those are checked here, once.
-std::map<uint64_t, ListedChain> list_chains(const BackupPlace& place, uint64_t number) {
-  std::map<uint64_t, ListedChain> chains;
+struct ListedFiles {
+  std::map<uint64_t, ListedChain> chains;  // up to one backup
+  std::vector<pb::BackupFile> drafts;      // of the next, other than pieces
+};
+
+ListedFiles list_files(const BackupPlace& place, uint64_t number) {
+  ListedFiles files;
   place.list(BackupPlace::kFiles, [&](const BackupPlace::Listed& one) {
     std::optional<pb::BackupFile> file = BackupPlace::parse_name(one.name);
-    if (!file || one.name != BackupPlace::name_of(*file)) return;
+    if (!file || one.is_folder || one.name != BackupPlace::name_of(*file)) return;
     file->set_bytes(one.bytes);
-    if (file->number() == number + 1 && file->chain() == 0) remove_if_damaged(place, *file);
+    if (file->number() == number + 1 && file->chain() == 0) files.drafts.push_back(*file);
     if (file->number() > number) return;
-    chains[file->chain()].bytes += one.bytes;
-    chains[file->chain()].stamps += one.stamp;
+    files.chains[file->chain()].bytes += one.bytes;
+    files.chains[file->chain()].stamps += one.stamp;
   });
-  return chains;
+  return files;
 }
 
-void clear_unneeded(const BackupPlace& place, const pb::BackupIndex& index) {
+// The pieces have been read, but by other nodes, and maybe hours ago.
+void check_is_whole(const BackupPlace& place, const pb::Backup& backup) {
+  const pb::BackupReply stored = read_backup(place, backup);
+  ListedFiles files = list_files(place, backup.number());
+  for (const pb::BackupSpan& span : stored.spans().spans()) {
+    if (files.chains[span.top().chain()].bytes < span.stored_bytes())
+      fail(Fault::kFailed, "{} has just lost a piece of {}, so no backup was made; run the command again",
+           place.path(), BackupPlace::name_of(span.top()));
+  }
+}
+
+// Carries on after a failure, and keeps the first. Thread-safe.
+class Chores {
+ public:
+  bool attempt(const std::function<void()>& chore) try {
+    chore();
+    return true;
+  } catch (const std::exception& error) {
+    const std::lock_guard lock(mutex_);
+    if (failure_.empty()) failure_ = error.what();
+    if (fault_of(error) == Fault::kUnreachable) is_cut_off_ = true;
+    return false;
+  }
+  bool is_cut_off() const { return is_cut_off_; }
+  const std::string& failure() const { return failure_; }
+
+ private:
+  std::mutex mutex_;
+  std::string failure_;
+  std::atomic<bool> is_cut_off_ = false;
+};
+
+void clear_unneeded(const BackupPlace& place, const pb::BackupIndex& index, Chores& chores) {
   std::set<std::string> named;
   std::set<uint64_t> chains;
   std::set<uint64_t> numbers;
+  uint64_t unknown = 0;  // a backup whose list cannot be read may need any file up to its number
   for (const pb::Backup& backup : index.backups()) {
     numbers.insert(backup.number());
     named.insert({BackupPlace::name_of(backup.spans()), BackupPlace::name_of(backup.takedowns())});
-    for (const auto all = parse<pb::BackupSpans>(place.read(backup.spans()));
-         const auto& span : all.spans()) {
+    pb::BackupSpans all;
+    if (!chores.attempt([&] { all = parse<pb::BackupSpans>(place.read(backup.spans())); }))
+      unknown = backup.number();
+    for (const pb::BackupSpan& span : all.spans()) {
       named.insert({BackupPlace::name_of(span.top()), BackupPlace::name_of(span.model())});
+      for (const pb::BackupFile& piece : span.earlier_tries()) named.insert(BackupPlace::name_of(piece));
       chains.insert(span.top().chain());
     }
   }
@@ -85,14 +138,18 @@ void clear_unneeded(const BackupPlace& place, const pb::BackupIndex& index) {
   std::vector<std::string> unneeded;
   place.list(BackupPlace::kFiles, [&](const BackupPlace::Listed& one) {
     const std::optional<pb::BackupFile> file = BackupPlace::parse_name(one.name);
-    if (!file || file->number() > newest || named.contains(one.name)) return;
+    if (!file || file->number() > newest || file->number() <= unknown || named.contains(one.name)) return;
     // What a dropped backup has added to a chain lies below the later pieces.
-    if (!chains.contains(file->chain()) || numbers.contains(file->number())) unneeded.push_back(one.name);
+    if (chains.contains(file->chain()) && !numbers.contains(file->number())) return;
+    if (!one.is_folder && is_given_by_backups(one.name)) unneeded.push_back(one.name);
   });
   for (const std::string& name : top_names(place)) {
-    if (number_in(name) != 0 && number_in(name) < newest) place.remove(name);
+    if (number_in(name) < newest) chores.attempt([&] { place.remove(name); });
   }
-  Crew().share(unneeded.size(), kDeletionsAtOnce, [&](size_t at) { place.remove(unneeded[at]); });
+  Crew().share(unneeded.size(), kDeletionsAtOnce, [&](size_t at) {
+    if (!chores.is_cut_off()) chores.attempt([&] { place.remove(unneeded[at]); });
+  });
+  place.sync();
 }
 
 }  // namespace
@@ -101,21 +158,37 @@ const pb::Backup& newest_backup(const pb::BackupIndex& index) {
   return index.backups().empty() ? pb::Backup::default_instance() : *index.backups().rbegin();
 }
 
-pb::BackupIndex read_backup_index(const BackupPlace& place) {
-  for (;;) {
+void check_spares_backups(const std::string& target, const BackupPlace::Options& options) {
+  const std::string path = BackupPlace(target, options).path();
+  for (size_t at = path.find('/') + 1; at < path.size(); at = path.find('/', at) + 1) {
+    const std::string outer = path.substr(0, at);
+    const std::string rest = path.substr(at);
+    const bool may_clash = is_given_by_backups(rest.substr(0, rest.find('/'))) ||
+                           (rest.starts_with(BackupPlace::kFiles) && rest != BackupPlace::kFiles);
+    if (may_clash && options.roots.root_of(outer) && highest_number(top_names({outer, options})) > 0)
+      fail(Fault::kBadInput, "{} lies among the files of the backups in {}; name another place", target,
+           outer);
+  }
+}
+
+pb::BackupReply read_backup_index(const BackupPlace& place) {
+  for (pb::BackupReply reply;;) {
     const auto names = top_names(place);
     const uint64_t number = highest_number(names);
     if (number == 0) return {};
     const std::string name = index_name(number);
     try {
       if (names.contains(name + kCopy)) place.read_note(name + kCopy);
-      return parse<pb::BackupIndex>(place.read_note(name));
+      *reply.mutable_index() = parse<pb::BackupIndex>(place.read_note(name));
     } catch (const Error& error) {
       if (!is_damage(error)) throw;
-      if (highest_number(top_names(place)) == number)
-        fail(error.fault(), "{0}; {1} and {1}{2} should be alike, so copy the sound one over the other",
-             error.what(), name, kCopy);
+      if (highest_number(top_names(place)) != number) continue;
+      reply.set_damaged_index(number);
+      reply.set_warning(
+          fmt::format("{0}; {1} and {1}{2} should be alike, so copy the sound one over the other",
+                      error.what(), name, kCopy));
     }
+    return reply;
   }
 }
 
@@ -134,24 +207,30 @@ pb::BackupReply read_backup(const BackupPlace& place, const pb::Backup& backup) 
 pb::BackupReply survey_backup(const BackupPlace& place, const pb::Backup& backup) {
   pb::BackupReply reply;
   if (backup.number() == 0) {
-    // Old indexes are deleted by the starts of their names.
-    for (const std::string& name : top_names(place)) {
+    place.list("", [&](const BackupPlace::Listed& one) {
+      const std::string& name = one.name;
       if (!name.starts_with('.') && number_in(name) != 1 && name + '/' != BackupPlace::kFiles &&
           !name.empty() && name != "lost+found")
         fail(Fault::kBadInput, "{} has no backup, but has {}; name a new or empty place", place.path(), name);
-    }
+    });
   }
+  place.make_folders();
   try {
-    if (backup.number() != 0) reply = read_backup(place, backup);
+    if (backup.number() != 0) {
+      *reply.mutable_takedowns() =
+          parse<pb::TakedownList>(place.read(backup.takedowns()));  // even if the rest is lost
+      reply = read_backup(place, backup);
+    }
   } catch (const Error& error) {
-    if (!is_damage(error)) throw;
-    reply.set_warning(error.what());
+    reply.set_warning(as_damage(error).what());
   }
-  reply.clear_takedowns();
-  std::map<uint64_t, ListedChain> chains = list_chains(place, backup.number());
+  ListedFiles files = list_files(place, backup.number());
+  // Spans take the models that an earlier try has left by their sizes alone, so those are checked here, once.
+  reply.set_has_damaged_draft(
+      !std::ranges::all_of(files.drafts, std::bind_front(is_sound, std::cref(place))));
   for (pb::BackupSpan& span : *reply.mutable_spans()->mutable_spans()) {
     const uint64_t chain = span.top().chain();
-    const ListedChain& listed = chains[chain];
+    const ListedChain& listed = files.chains[chain];
     if (listed.bytes < span.stored_bytes()) {
       reply.set_warning(fmt::format("one of the backup's files {}{}{:016x}-* is missing or cut short",
                                     place.path(), BackupPlace::kFiles, chain));
@@ -175,20 +254,29 @@ pb::BackupReply publish_backup(const BackupPlace& place, const pb::BackupStep::P
     place.write(file, BackupPlace::give_text(bytes));
   };
   const std::string name = index_name(backup.number());
+  // Release 0.8.0 would clear the pieces of earlier tries away.
+  const auto format = std::ranges::any_of(index.backups(), &pb::Backup::rests_on_tries)
+                          ? BackupPlace::Format::kSecond
+                          : BackupPlace::Format::kFirst;
   if (highest_number(top_names(place)) + 1 == backup.number()) {
     store(step.spans().SerializeAsString(), *backup.mutable_spans());
     store(step.takedowns().SerializeAsString(), *backup.mutable_takedowns());
-    place.write_note_once(name, index.SerializeAsString());
+    check_is_whole(place, backup);
+    place.write_note_once(name, index.SerializeAsString(), format);
   }
-  pb::BackupReply reply;
-  *reply.mutable_index() = read_backup_index(place);
+  pb::BackupReply reply = read_backup_index(place);
+  if (reply.damaged_index() != 0) throw Error(Fault::kCorrupt, reply.warning());
+  if (newest_backup(reply.index()).number() < backup.number())
+    fail(Fault::kDisk, "cannot make {}{}: a folder has that name, or the last index is gone", place.path(),
+         name);
+  place.sync();
   if (newest_backup(reply.index()).id() != backup.id()) return reply;
-  place.write_note(name + kCopy, reply.index().SerializeAsString());
-  try {
-    clear_unneeded(place, reply.index());
-  } catch (const std::exception& error) {
-    reply.set_warning(fmt::format("files that are no longer needed were left: {}", error.what()));
-  }
+  Chores chores;
+  const auto copy = [&] { place.write_note(name + kCopy, reply.index().SerializeAsString(), format); };
+  const bool is_copied = Chores().attempt(copy);
+  chores.attempt([&] { clear_unneeded(place, reply.index(), chores); });
+  if (!is_copied) chores.attempt(copy);  // there may be room now
+  reply.set_untidy(chores.failure());
   return reply;
 }
 

@@ -15,6 +15,8 @@ using Counts = std::map<std::string, uint64_t>;
 // A place with backups of one span.
 class Backups : public testing::Test {
  protected:
+  void SetUp() override { place_.make_folders(); }
+
   void add(const Counts& stored) {
     const Path draft = folder_.new_path();
     KeyFileWriter out(File::create(draft), {}, KeyModel::none());
@@ -49,7 +51,7 @@ class Backups : public testing::Test {
     return counts;
   }
 
-  pb::Backup newest() const { return newest_backup(read_backup_index(place_)); }
+  pb::Backup newest() const { return newest_backup(read_backup_index(place_).index()); }
   Path top() const { return place_.path() + BackupPlace::name_of(span_.top()); }
 
   TestFolder folder_;
@@ -87,6 +89,34 @@ TEST_F(Backups, AnUntouchedChainIsInDoubtOnceARound) {
     doubts += survey_backup(place_, newest()).doubted_chains_size();
   }
   EXPECT_EQ(doubts, 2);
+}
+
+TEST_F(Backups, NoneIsPublishedWithoutItsPieceAndTheLastStays) {
+  back_up({{"a", 1}});
+  span_.Clear();
+  add({{"b", 1}});
+  std::filesystem::remove(top());
+  EXPECT_THROW(publish_backup(place_, next(2)), Error);
+  EXPECT_EQ(restore(), (Counts{{"a", 1}}));
+}
+
+TEST_F(Backups, ThePiecesOfEarlierTriesStayBelowTheLast) {
+  add({{"a", 1}});
+  add({{"b", 1}});
+  back_up({{"c", 1}});
+  EXPECT_EQ(restore(), (Counts{{"a", 1}, {"b", 1}, {"c", 1}}));
+}
+
+TEST_F(Backups, ClearingSparesAnOperatorsCopies) {
+  back_up({{"a", 1}});
+  const std::string piece = top();
+  const std::vector<std::string> copies = {piece + ".bad", place_.path() + "index-1.bak",
+                                           place_.path() + "index-1.20270109120000"};
+  for (const std::string& path : copies) std::ofstream(path) << "mine";
+  span_.Clear();
+  back_up({{"b", 1}});
+  EXPECT_FALSE(std::filesystem::exists(piece));
+  for (const std::string& path : copies) EXPECT_TRUE(std::filesystem::exists(path)) << path;
 }
 
 TEST_F(Backups, AStrayPieceHidesNoMissingOne) {

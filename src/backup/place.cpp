@@ -19,8 +19,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t kSealBytes = 24;
 
-std::string sealed(std::string_view bytes) {
-  return fmt::format("PSBACK01{:016x}{}", checksum(bytes), bytes);
+std::string sealed(std::string_view bytes, BackupPlace::Format format) {
+  return fmt::format("PSBACK{:02}{:016x}{}", static_cast<int>(format), checksum(bytes), bytes);
 }
 
 BackupPlace::Listed listed(const std::string& name, uint64_t bytes, std::string_view version) {
@@ -31,6 +31,11 @@ BackupPlace::Listed listed(const std::string& name, uint64_t bytes, std::string_
 
 bool is_damage(const std::exception& error) {
   return fault_of(error) == Fault::kCorrupt || fault_of(error) == Fault::kMissing;
+}
+
+Error as_damage(const Error& error) {
+  if (error.fault() == Fault::kCancelled || error.fault() == Fault::kUnreachable) throw Error(error);
+  return {Fault::kCorrupt, error.what()};
 }
 
 BackupPlace::BackupPlace(const std::string& path, Options options) : options_(std::move(options)) {
@@ -62,6 +67,7 @@ BackupPlace::Listed BackupPlace::look_up(const std::string& name) const {
   const DiskCall call(options_.storage);
   struct stat status{};
   if (::stat((path_ + name).c_str(), &status) != 0) return {name};
+  if (S_ISDIR(status.st_mode)) return {.name = name, .is_folder = true};
   return listed(name, status.st_size,
                 fmt::format("{} {} {} {}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
                             status.st_ctim.tv_sec, status.st_ctim.tv_nsec));
@@ -73,6 +79,19 @@ void BackupPlace::remove(const std::string& name) const {
   fs::remove(path_ + name);
 }
 
+void BackupPlace::make_folders() const {
+  if (is_s3_url(path_)) return;
+  const DiskCall call(options_.storage);
+  make_folder(Path(path_ + kFiles).parent_path());
+}
+
+void BackupPlace::sync() const {
+  if (is_s3_url(path_)) return;
+  const DiskCall call(options_.storage);
+  sync_folder(path_ + kFiles);
+  sync_folder(path_);
+}
+
 void BackupPlace::read_chunks(const std::string& name, const Take& take) const {
   const std::string path = path_ + name;
   std::optional<InputFile> file;
@@ -80,7 +99,9 @@ void BackupPlace::read_chunks(const std::string& name, const Take& take) const {
   if (!is_s3_url(path)) {
     call.emplace(options_.storage);
     try {
-      file = options_.roots.open(path);
+      File opened = options_.roots.open(path);
+      opened.drop_cache();  // which would hide what the storage has
+      file = std::move(opened);
     } catch (const Error& error) {
       if (fs::exists(path)) throw Error(Fault::kDisk, error.what());  // another node may get at it
     }
@@ -104,7 +125,6 @@ void BackupPlace::write_chunks(const std::string& name, uint64_t bytes, const Gi
     out = create_object_output(S3Url::parse(path_ + name), scratch(), bytes);
   } else {
     const DiskCall call(options_.storage);
-    make_folder(path.parent_path());
     out = create_file_output(path.parent_path(), path);
   }
   give([&](std::string_view chunk) {
@@ -118,28 +138,28 @@ std::string BackupPlace::read_note(const std::string& name) const {
   std::string stored;
   read_chunks(name, [&](std::string_view chunk) { stored += chunk; });
   std::string bytes = stored.substr(std::min(kSealBytes, stored.size()));
-  if (sealed(bytes) != stored)
+  if (sealed(bytes, Format::kFirst) != stored && sealed(bytes, Format::kSecond) != stored)
     fail(Fault::kCorrupt, "the backup's file {}{} is damaged, or of a later release", path_, name);
   return bytes;
 }
 
-void BackupPlace::write_note(const std::string& name, const std::string& bytes) const {
-  write_chunks(name, bytes.size(), give_text(sealed(bytes)));
+void BackupPlace::write_note(const std::string& name, const std::string& bytes, Format format) const {
+  write_chunks(name, bytes.size(), give_text(sealed(bytes, format)));
 }
 
-void BackupPlace::write_note_once(const std::string& name, const std::string& bytes) const {
+void BackupPlace::write_note_once(const std::string& name, const std::string& bytes, Format format) const {
   if (is_s3_url(path_)) {
     const S3Url url = S3Url::parse(path_ + name);
-    return put_object_once(url, sealed(bytes), url + ".");
+    return put_object_once(url, sealed(bytes, format), url + ".");
   }
-  const std::string draft = fmt::format("{}.{:x}", name, random_id());
-  write_note(draft, bytes);
+  const std::string draft = fmt::format("{}.{:016x}", name, random_id());
+  write_note(draft, bytes, format);
   const DiskCall call(options_.storage);
   // The winner may have cleared the draft away.
   if (::link((path_ + draft).c_str(), (path_ + name).c_str()) != 0 && errno != EEXIST && errno != ENOENT)
     fail(Fault::kDisk, "cannot link {}{}: {}", path_, name, describe_errno(errno));
-  remove(draft);
-  sync_folder(path_);
+  std::error_code cleared_later;
+  fs::remove(path_ + draft, cleared_later);
 }
 
 std::string BackupPlace::name_of(const pb::BackupFile& file) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/disk_call.h"
+#include "base/error.h"
 #include "input/roots.h"
 #include "protocol/backup.pb.h"
 
@@ -35,17 +36,23 @@ class BackupPlace {
     std::string name;
     uint64_t bytes = 0;
     uint64_t stamp = 0;
+    bool is_folder = false;
   };
   // Of the place itself, for "", or of kFiles, which may have more names than fit in memory.
   void list(const std::string& folder, const std::function<void(const Listed&)>& take) const;
   Listed look_up(const std::string& name) const;  // all 0 if it is absent
   void remove(const std::string& name) const;
+  // No write makes a folder, since a node that has just lost the mount would do so on its own disk.
+  void make_folders() const;
+  // Makes all names durable, and all removals.
+  void sync() const;
 
-  // A *note* is a small file that has its own checksum.
+  // A *note* is a small file that has its own checksum. Release 0.8.0 refuses one of the second format.
+  enum class Format : uint8_t { kFirst = 1, kSecond };
   std::string read_note(const std::string& name) const;
-  void write_note(const std::string& name, const std::string& bytes) const;
+  void write_note(const std::string& name, const std::string& bytes, Format format) const;
   // Of several that write one name, the first wins.
-  void write_note_once(const std::string& name, const std::string& bytes) const;
+  void write_note_once(const std::string& name, const std::string& bytes, Format format) const;
 
   // All other files are named for their checksums, so whoever writes a name writes the same bytes.
   static std::string name_of(const pb::BackupFile& file);
@@ -69,5 +76,8 @@ class BackupPlace {
 
 // Whether it is one of those two errors.
 bool is_damage(const std::exception& error);
+// A file that cannot be read, as on a bad sector, is as good as damaged. Throws if the error says nothing of
+// the file.
+Error as_damage(const Error& error);
 
 }  // namespace prefixsort

@@ -3,8 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "strings/lcp.h"
+
 namespace prefixsort {
 namespace {
+
+constexpr uint64_t kCursorsBytes = 7 << 20;  // 56 pieces, unless keys are long
+constexpr double kMostWear = 1.5;
 
 // The amount, as a share of the chain's own limit.
 double share_of_limit(const pb::BackupSpan& span, uint64_t amount, uint64_t least_limit) {
@@ -17,12 +22,6 @@ double loss(const pb::BackupSpan& span, uint64_t removed_keys) {
   return share_of_limit(span, removed_keys, span.totals().keys() / 2);
 }
 
-Bounds bounds_of(const pb::BackupSpans& spans, int at) {
-  Bounds bounds{spans.spans(at).from()};
-  if (at + 1 < spans.spans_size()) bounds.to = spans.spans(at + 1).from();
-  return bounds;
-}
-
 auto ranges_between(const pb::TableView& table, uint32_t begin, uint32_t end) {
   const auto find = [&](uint32_t at) {
     return std::ranges::lower_bound(table.ranges(), at, {}, &pb::RangeView::range);
@@ -32,7 +31,32 @@ auto ranges_between(const pb::TableView& table, uint32_t begin, uint32_t end) {
 
 }  // namespace
 
+KeyList splitters_of(const pb::BackupSpans& list) {
+  KeyList splitters;
+  for (std::string from; const pb::BackupSpan& span : list.spans() | std::views::drop(1)) {
+    from.resize(span.shared_bytes());
+    splitters.add(from += span.from(), 0);
+  }
+  return splitters;
+}
+
+void add_to_list(pb::BackupSpan span, const std::string& from, std::string& last, pb::BackupSpans& list) {
+  span.set_shared_bytes(common_prefix(std::string_view(last), std::string_view(from)));
+  span.set_from(from.substr(span.shared_bytes()));
+  last = from;
+  *list.add_spans() = std::move(span);
+}
+
+void SpanPlan::add(std::string_view from, const pb::BackupSpan* goes_on) {
+  if (!before.empty()) splitters.add(from, 0);
+  before.push_back(goes_on);
+}
+
 bool loses_most(const pb::BackupSpan& span, uint64_t removed_keys) { return loss(span, removed_keys) > 1; }
+
+bool is_far_too_long(const pb::BackupSpan& span) {
+  return share_of_limit(span, span.cursor_bytes(), kCursorsBytes) > kMostWear;
+}
 
 pb::TableView TableRanges::within(const Bounds& bounds) const {
   pb::TableView view;
@@ -62,7 +86,6 @@ std::pair<uint32_t, uint32_t> TableRanges::whole_within(const Bounds& bounds) co
 
 // Above 1, the chain is worn out: it is too long, or has lost or gained too many keys.
 double TableRanges::wear(const pb::BackupSpan& span, const Bounds& bounds) const {
-  constexpr uint64_t kCursorsBytes = 7 << 20;  // 56 pieces, unless keys are long. A node may read two chains
   const auto [begin, end] = whole_within(bounds);
   uint64_t text_bytes = 0;
   for (const pb::RangeView& range : ranges_between(table_, begin, end)) text_bytes += range.totals().bytes();
@@ -71,8 +94,8 @@ double TableRanges::wear(const pb::BackupSpan& span, const Bounds& bounds) const
 }
 
 // The most worn goes first, even if it alone is over the allowance.
-std::vector<bool> TableRanges::choose_restarts(const pb::BackupSpans& before) const {
-  constexpr double kMostWear = 1.5;
+std::vector<bool> TableRanges::choose_restarts(const pb::BackupSpans& before,
+                                               const KeyList& splitters) const {
   constexpr uint64_t kTurns = 100;
   std::vector<bool> restarts(before.spans_size());
   std::vector<std::pair<double, int>> worn;
@@ -81,7 +104,7 @@ std::vector<bool> TableRanges::choose_restarts(const pb::BackupSpans& before) co
     const pb::BackupSpan& span = before.spans(at);
     all_bytes += span.totals().bytes();
     restarts[at] = !span.has_top();
-    if (span.has_top()) worn.emplace_back(wear(span, bounds_of(before, at)), at);
+    if (span.has_top()) worn.emplace_back(wear(span, Bounds::of_range(splitters, at)), at);
   }
   std::ranges::sort(worn, std::greater());
   for (uint64_t bytes = 0; const auto& [share, at] : worn) {
@@ -89,29 +112,44 @@ std::vector<bool> TableRanges::choose_restarts(const pb::BackupSpans& before) co
     bytes += before.spans(at).totals().bytes();
     restarts[at] = share > kMostWear || (share > 1 && (is_first || bytes <= all_bytes / kTurns));
   }
+  join_slight_spans(before, splitters, restarts);
   return restarts;
 }
 
-// A part of a range at either end goes with the whole one beside it.
-void TableRanges::cut(Bounds bounds, std::vector<PlannedSpan>& spans) const {
-  const auto [begin, end] = whole_within(bounds);
-  for (uint32_t range = begin; range + 1 < end; ++range) {
-    const std::string splitter = splitters_.key(range);
-    spans.push_back({{std::exchange(bounds.from, splitter), splitter}});
+// Each span becomes a range in a restore, so there must never be many more than the table has.
+void TableRanges::join_slight_spans(const pb::BackupSpans& before, const KeyList& splitters,
+                                    std::vector<bool>& restarts) const {
+  constexpr uint64_t kShare = 4;
+  const uint64_t most_bytes = table_.summary().totals().bytes() / std::max(1, table_.ranges_size()) / kShare;
+  for (int begin = 0, end = 0; begin < before.spans_size(); begin = ++end) {
+    while (end < before.spans_size() && before.spans(end).totals().bytes() <= most_bytes) ++end;
+    if (end == begin) continue;
+    SpanPlan joined;
+    cut({Bounds::of_range(splitters, begin).from, Bounds::of_range(splitters, end - 1).to}, joined);
+    if (2 * std::ssize(joined) <= end - begin)
+      std::fill(restarts.begin() + begin, restarts.begin() + end, true);
   }
-  spans.push_back({std::move(bounds)});
 }
 
-std::vector<PlannedSpan> TableRanges::plan(const pb::BackupSpans& before) const {
-  std::vector<PlannedSpan> spans;
+// An empty range, or a part of one at either end, goes with the whole one beside it.
+void TableRanges::cut(const Bounds& bounds, SpanPlan& spans) const {
+  const auto [begin, end] = whole_within(bounds);
+  spans.add(bounds.from);
+  for (const pb::RangeView& range : ranges_between(table_, begin, end) | std::views::drop(1))
+    spans.add(splitters_.key(range.range() - 1));
+}
+
+SpanPlan TableRanges::plan(const pb::BackupSpans& before) const {
+  SpanPlan spans;
   std::optional<std::string> from = "";  // of the keys that are not yet planned
-  const std::vector<bool> restarts = choose_restarts(before);
+  const KeyList splitters = splitters_of(before);
+  const std::vector<bool> restarts = choose_restarts(before, splitters);
   for (int at = 0; at < before.spans_size(); ++at) {
     if (restarts[at]) continue;
-    const Bounds bounds = bounds_of(before, at);
+    const Bounds bounds = Bounds::of_range(splitters, at);
     if (from && from != bounds.from) cut({*from, bounds.from}, spans);
     from = bounds.to;
-    spans.push_back({bounds, &before.spans(at)});
+    spans.add(bounds.from, &before.spans(at));
   }
   if (from) cut({*from}, spans);
   return spans;

@@ -39,12 +39,19 @@ struct Backed {
 
   std::vector<std::string> restarts() const {
     std::vector<std::string> starts;
-    std::optional<std::string> end = "";
-    for (const PlannedSpan& span : TableRanges(table).plan(spans)) {
-      EXPECT_EQ(std::exchange(end, span.bounds.to), span.bounds.from);
-      if (span.before == nullptr) starts.push_back(span.bounds.from);
+    const SpanPlan plan = TableRanges(table).plan(spans);
+    EXPECT_EQ(plan.splitters.size() + 1, plan.size());
+    const KeyList splitters = splitters_of(spans);
+    for (size_t at = 0; at < plan.size(); ++at) {
+      const Bounds bounds = plan.bounds(at);
+      if (plan.before[at] == nullptr) {
+        starts.push_back(bounds.from);
+        continue;
+      }
+      EXPECT_EQ(bounds.from, plan.before[at]->from());
+      EXPECT_EQ(bounds.to,
+                Bounds::of_range(splitters, splitters.ranges_within(bounds.from, bounds.to).first).to);
     }
-    EXPECT_FALSE(end);
     return starts;
   }
 
@@ -66,6 +73,16 @@ TEST(SpanPlan, ASpanThatHasOutgrownItselfIsCutWhereTheRangesAre) {
   Backed backed(8);
   backed.spans.mutable_spans()->DeleteSubrange(1, 7);
   EXPECT_EQ(backed.restarts().size(), 8);
+}
+
+TEST(SpanPlan, ARowOfNearlyEmptySpansIsJoinedOnce) {
+  Backed backed(8);
+  backed.table.mutable_ranges()->DeleteSubrange(0, 5);
+  backed.table.mutable_summary()->mutable_totals()->set_bytes(3 * kRangeBytes);
+  for (int at = 0; at < 5; ++at) backed.spans.mutable_spans(at)->mutable_totals()->set_bytes(at);
+  EXPECT_EQ(backed.restarts(), std::vector<std::string>{""});
+  backed.spans.mutable_spans()->DeleteSubrange(1, 4);
+  EXPECT_TRUE(backed.restarts().empty());
 }
 
 TEST(SpanPlan, NoNightOfAYearRewritesMuchAndNoChainGrowsWithoutEnd) {

@@ -63,7 +63,9 @@ class SpanWriter {
     if (!step_.is_one_range() || table_.ranges() != 1) return std::nullopt;
     const KeyFile file(host_.open_own(table_.range(0).segment()));
     const pb::SegmentMetadata metadata = read_metadata(file).segment();
-    if (metadata.has_parent() || !file.is_indexed() ||
+    const bool names_other_keys =
+        !metadata.change().from().empty() || metadata.change().matches().has_near_miss();
+    if ((step_.from_scratch() && names_other_keys) || metadata.has_parent() || !file.is_indexed() ||
         to_totals(metadata.kept()) != to_totals(table_.range(0).totals()))
       return std::nullopt;
     const uint64_t tails_bytes = metadata.read().bytes() - metadata.prefix_sum();
@@ -81,13 +83,13 @@ class SpanWriter {
     return start_chain(KeyFile(File::open(host_.draft)), to_message(keys.totals()), out.front_coded_bytes());
   }
 
-  // Nothing if they take most of its keys away.
-  std::optional<pb::BackupSpan> write_changes() {
-    pb::BackupSpan span = step_.before();
+  // Nothing if they take most of its keys away, or any in a backup from scratch.
+  std::optional<pb::BackupSpan> write_changes(const pb::BackupSpan& before) {
+    pb::BackupSpan span = before;
     KeyFileWriter out = start_piece(model_of(place_, span));
     Totals totals = to_totals(span.totals());
     std::optional<std::string> last;
-    read_changes([&](const KeyChange& change) {
+    read_changes(before, [&](const KeyChange& change) {
       const auto [key, copies] = change;
       if (copies == 0) return;
       out.add({key, static_cast<uint32_t>(last ? common_prefix(*last, key) : 0), count_of_change(copies)});
@@ -97,20 +99,33 @@ class SpanWriter {
     });
     if (!last) return span;
     *span.mutable_totals() = to_message(totals);
-    if (loses_most(span, span.removed_keys() - step_.before().removed_keys())) return std::nullopt;
+    if (loses_most(span, span.removed_keys() - before.removed_keys())) return std::nullopt;
+    if (step_.from_scratch() && span.removed_keys() > 0) return std::nullopt;
     out.finish();
     add_piece(place_, step_.number(), KeyFile(File::open(host_.draft)), span);
     return span;
   }
 
+  // A table's splitters are starts of keys that it once had. Empty if this one shows at most one byte more
+  // than the span's first key does.
+  std::string plain_start() {
+    StoredKeys keys(table_, bounds_);
+    if (!keys.next()) return {};
+    const size_t shared = common_prefix(std::string_view(bounds_.from), keys.entry().key);
+    return std::string(keys.entry().key.substr(0, bounds_.from.size() > shared + 1 ? shared + 1 : 0));
+  }
+
  private:
-  void read_changes(const TableChanges::Take& take) {
-    if (step_.has_table_before()) {
+  void read_changes(const pb::BackupSpan& span, const TableChanges::Take& take) {
+    if (step_.has_table_before() && span.segments() == hash_of_segments(step_.table_before())) {
       const auto watcher = [&](ReadStep) { place_.check(); };
       return TableChanges(host_.client, step_.table_before(), step_.table(), watcher).read(take, bounds_);
     }
-    Chain chain(place_, step_.before());
-    KeyFileCursor first(fetch(chain));
+    std::shared_ptr<void> turn;
+    Chain chain(place_, span);
+    const KeyFile& first_piece = fetch(chain);
+    turn = host_.chain_turns.take([&] { place_.check(); });
+    KeyFileCursor first(first_piece);
     Chain::Cursor<KeyFileCursor> before(chain, first);
     StoredKeys now(table_, bounds_);
     for (PairMerge merge; merge.next(before, now);) {
@@ -120,10 +135,8 @@ class SpanWriter {
     }
   }
 
-  // A file that cannot be read, as on a bad sector, is as good as damaged.
   static const KeyFile& fetch(Chain& chain) try { return *chain.fetch(); } catch (const Error& error) {
-    if (error.fault() == Fault::kCancelled || error.fault() == Fault::kUnreachable) throw;
-    throw Error(Fault::kCorrupt, error.what());
+    throw as_damage(error);
   }
 
   KeyFileWriter start_piece(std::shared_ptr<const KeyModel> model) const {
@@ -133,11 +146,12 @@ class SpanWriter {
   pb::BackupSpan start_chain(const KeyFile& first, const pb::Totals& totals,
                              uint64_t front_coded_bytes) const {
     pb::BackupSpan span;
-    span.set_from(bounds_.from);
     span.set_text_bytes(totals.bytes());
     span.set_front_coded_bytes(front_coded_bytes);
     *span.mutable_totals() = totals;
     add_piece(place_, step_.number(), first, span);
+    if (step_.ignores_drafts() && span.has_model())
+      place_.write(span.model(), BackupPlace::give_text(first.key_model()->stored()));
     return span;
   }
 
@@ -148,47 +162,49 @@ class SpanWriter {
   KeyBounds bounds_;
 };
 
-// Of the note that has the step's result. It is the same if the keys are, and is cleared with other files.
+// Of the note that has the latest try's result. It is cleared with other files.
 std::string receipt_name(const pb::BackupStep::Span& step) {
   pb::BackupFile file;
   file.set_number(step.number());
-  file.set_chain(step.has_table_before() ? 2 : 0);  // so that a chain in doubt is read; no chain is even
-  file.set_checksum(checksum(step.bounds().SerializeAsString(),
-                             checksum(step.before().SerializeAsString(), hash_of_segments(step.table()))));
+  file.set_checksum(checksum(step.bounds().SerializeAsString(), step.before().top().checksum()));
   return BackupPlace::name_of(file) + ".done";
 }
 
-// Nothing if the piece that it wrote has been touched since.
-std::optional<pb::BackupReply> read_receipt(const BackupPlace& place, const pb::BackupStep::Span& step) try {
+// Empty if there is none to go on from. Its pieces are checked with all others, before the publication.
+pb::BackupReply read_receipt(const BackupPlace& place, const pb::BackupStep::Span& step) try {
+  if (step.ignores_drafts()) return {};
   auto reply = parse<pb::BackupReply>(place.read_note(receipt_name(step)));
   const pb::BackupSpan& span = reply.spans().spans().at(0);
-  uint64_t stamps = span.top().chain() == step.before().top().chain() ? step.before().stamps() : 0;
-  if (span.top().number() == step.number()) stamps += place.look_up(BackupPlace::name_of(span.top())).stamp;
-  if (stamps != span.stamps() || (span.has_model() && !place.has(span.model()))) return std::nullopt;
+  if (span.has_model() && !place.has(span.model())) return {};
+  if ((step.from_scratch() && span.removed_keys() > 0) || is_far_too_long(span)) return {};
   return reply;
 } catch (const Error& error) {
   if (!is_damage(error)) throw;
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace
 
 pb::BackupReply write_span(const SpanHost& host, const BackupPlace& place, const pb::BackupStep::Span& step) {
-  if (auto earlier = read_receipt(place, step)) return *earlier;
   SpanWriter writer(host, place, step);
-  pb::BackupReply reply;
-  std::optional<pb::BackupSpan> span;
-  try {
-    if (step.has_before()) span = writer.write_changes();
-  } catch (const Error& error) {
-    if (!is_damage(error)) throw;
-    reply.set_warning(error.what());
+  pb::BackupReply reply = read_receipt(place, step);
+  const pb::BackupSpan before = reply.has_spans() ? reply.spans().spans(0) : step.before();
+  if (!reply.has_spans() || step.compares() || before.segments() != hash_of_segments(step.table())) {
+    std::optional<pb::BackupSpan> span;
+    try {
+      if (before.has_top()) span = writer.write_changes(before);
+    } catch (const Error& error) {
+      if (!is_damage(error)) throw;
+      reply.set_warning(error.what());
+    }
+    if (!span) span = writer.copy_own_file();
+    if (!span) span = writer.write_all();
+    span->set_segments(hash_of_segments(step.table()));
+    reply.clear_spans();
+    *reply.mutable_spans()->add_spans() = *span;
+    place.write_note(receipt_name(step), reply.SerializeAsString(), BackupPlace::Format::kSecond);
   }
-  if (!span) span = writer.copy_own_file();
-  if (!span) span = writer.write_all();
-  span->set_segments(hash_of_segments(step.table()));
-  *reply.mutable_spans()->add_spans() = *span;
-  place.write_note(receipt_name(step), reply.SerializeAsString());
+  if (step.from_scratch()) reply.set_plain_start(writer.plain_start());
   return reply;
 }
 

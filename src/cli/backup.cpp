@@ -19,10 +19,12 @@ void make_backup(ClusterClient& client, BackupOptions options) {
   options.progress = [&](uint64_t done, uint64_t all) {
     bar.show("backing up", done, all, ProgressBar::Unit::kBytes);
   };
-  const auto [backup, warning] = back_up(client, options);
+  const BackedUp made = back_up(client, options);
+  const pb::Backup& backup = made.backup;
   bar.clear();
-  if (!warning.empty())
-    tell("warning: {}. This backup is whole, but earlier ones may not be", printable(warning));
+  for (const std::string& warning : made.warnings()) tell("warning: {}", printable(warning));
+  if (made.unread_bytes > 0)
+    tell("--quick has not read {} of old files that this backup needs", format_size(made.unread_bytes));
   tell("backed up version {} of {} to {} as backup {}: {} in {}, of which {} are new, {}", backup.version(),
        VersionName::parse(options.table).table, options.place, backup.number(),
        format_count(backup.totals().keys(), "key"), format_size(backup.stored_bytes()),
@@ -54,7 +56,9 @@ void define_backup(CLI::App& program) {
   add_number(command, "--keep", options->keep, decimal(1),
              "Then drop all but so many backups; by default none is dropped");
   command.add_flag("--from-scratch", options->from_scratch, "Use no keys of earlier backups");
-  command.add_flag("--verify", options->verify, "Read all that it uses of them, and replace what is damaged");
+  command.add_flag("--verify", options->verify, "Also compare all their keys with the table's");
+  command.add_flag("--quick", options->quick, "Read only a thirtieth of their files, and trust the rest")
+      ->excludes("--verify");
   CLI::Option* json = list.add_flag("--json")->description("Print JSON");
   list.callback([=, &command, load_cluster = add_cluster_option(list)] {
     if (command.count("table") + command.count("--keep") + command.count("--from-scratch") > 0)

@@ -210,12 +210,13 @@ void define_restore(CLI::App& command) {
       ->required()
       ->type_name("SOURCE");
   // If every machine has an old copy of the place, only the user can tell.
-  options.restore.announce = [](const pb::Backup& backup) {
+  options.restore.announce = [](const pb::RestoredFrom& backup) {
     tell("restoring backup {}, of version {}, made {}", backup.number(), backup.version(),
          format_time(backup.unix_ms()));
   };
   command.get_option("--if-version")->transform(decimal(0));
-  command.get_option("--keep")->description("How many versions the table keeps; by default, as backed up");
+  command.get_option("--keep")->description(
+      "How many versions the table keeps from now on; at first, as backed up");
   for (CLI::Option* option : {command.get_option("--keep"),
                               command.add_option("--version", options.restore.version,
                                                  "The version that was backed up; by default the last"),

@@ -1,6 +1,7 @@
 #include "client/node_work.h"
 
 #include "client/status.h"
+#include "protocol/straggling.h"
 
 namespace prefixsort {
 namespace {
@@ -13,6 +14,8 @@ constexpr int64_t kHungAnswerMs = 2'000;  // what hangs on a node may be other s
 constexpr unsigned kLeastTries = 4;
 constexpr size_t kMostFaultyMachines = 8;
 constexpr uint64_t kTest = UINT64_MAX;  // in place of a task
+// The task of a step such as a publication. A racer could finish it after the command had failed.
+constexpr uint64_t kLoneWrite = kTest - 1;
 
 }  // namespace
 
@@ -22,7 +25,12 @@ NodeWork::NodeWork(ClusterClient& client, unsigned slots_per_node) : client_(cli
     workers_.push_back({.machine = node.machine, .drained = node.drained});
 }
 
-void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take) {
+void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take,
+                   const IsDoubtful& is_doubtful) {
+  is_doubtful_ = is_doubtful;
+  doubted_by_.clear();
+  shunned_.clear();
+  took_ms_.clear();
   failures_.clear();
   for (Worker& worker : workers_) worker.own.clear();
   for (const auto& [task, node] : tasks) {
@@ -108,7 +116,7 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
   hand_out(calls, make);
   const std::optional<Calls::Finished> finished = calls.next_within(kLookEveryMs);
   if (!finished) return;
-  const auto [node, task] = calls_made_[finished->tag];
+  const auto [node, task, start_ms] = calls_made_[finished->tag];
   Worker& worker = workers_[node];
   // A call that was given up may yet end, in any way.
   if (worker.running.erase(finished->tag) == 0) return;
@@ -122,6 +130,11 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
     note_error(worker, *error);
     take_back(task, error->what());
   } else {
+    if (is_doubtful_ && is_doubtful_(finished->reply.body) &&
+        doubted_by_.try_emplace(task, worker.machine).first->second == worker.machine &&
+        pass_on(task, worker.machine))
+      return;
+    took_ms_.push_back(steady_ms() - start_ms);
     unfinished_.erase(task);
     waiting_.erase(task);
     last_progress_ms_ = steady_ms();
@@ -129,9 +142,11 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
   }
 }
 
-std::string NodeWork::run_one(const pb::Request& request) {
+std::string NodeWork::run_one(const pb::Request& request, const IsDoubtful& is_doubtful) {
   std::string reply;
-  run({{0, kNoNode}}, [&](uint64_t) { return request; }, [&](const std::string& body) { reply = body; });
+  run(
+      {{is_doubtful ? 0 : kLoneWrite, kNoNode}}, [&](uint64_t) { return request; },
+      [&](const std::string& body) { reply = body; }, is_doubtful);
   return reply;
 }
 
@@ -149,13 +164,14 @@ void NodeWork::look_at_nodes() {
       }
       if (test_.passes) worker.admission = Admission::kUntested;  // it may come back with other mounts
       for (const uint64_t tag : std::exchange(worker.running, {}))
-        take_back(calls_made_[tag].second, fmt::format("node {} is down", client_.node_name(node)));
+        take_back(calls_made_[tag].task, fmt::format("node {} is down", client_.node_name(node)));
     }
     last_status_ms_ = steady_ms();
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreachable || steady_ms() - last_status_ms_ > kPatienceMs) throw;
   }
   race_hung_workers();
+  race_slow_workers();
   next_look_ms_ = steady_ms() + kLookEveryMs;
 }
 
@@ -164,7 +180,7 @@ void NodeWork::race_hung_workers() {
   std::set<uint64_t> moving;
   for (NodeId node = 0; node < workers_.size(); ++node) {
     for (const uint64_t tag : workers_[node].running) {
-      const uint64_t task = calls_made_[tag].second;
+      const uint64_t task = calls_made_[tag].task;
       if (task != kTest && !unfinished_.contains(task)) continue;
       if (workers_[node].hangs) {
         stuck[task] = node;
@@ -182,6 +198,35 @@ void NodeWork::race_hung_workers() {
   }
 }
 
+// Each task has at most one rival, since the storage may be slow for all.
+void NodeWork::race_slow_workers() {
+  if (!waiting_.empty() || unfinished_.contains(kLoneWrite)) return;
+  const int64_t limit_ms = straggling_ms(took_ms_);
+  std::map<uint64_t, std::vector<MadeCall>> running;
+  for (const Worker& worker : workers_) {
+    for (const uint64_t tag : worker.running) running[calls_made_[tag].task].push_back(calls_made_[tag]);
+  }
+  for (const auto& [task, calls] : running) {
+    if (unfinished_.contains(task) && calls.size() == 1 && steady_ms() - calls[0].start_ms > limit_ms)
+      pass_on(task, workers_[calls[0].node].machine);
+  }
+}
+
+bool NodeWork::has_other_machine(uint64_t task) const {
+  return std::ranges::any_of(workers_, [&](const Worker& worker) {
+    return may_work(worker) && worker.admission == Admission::kPassed && !worker.hangs &&
+           worker.machine != shunned_.at(task);
+  });
+}
+
+// False if no other machine can take it.
+bool NodeWork::pass_on(uint64_t task, const std::string& machine) {
+  shunned_[task] = machine;
+  if (!has_other_machine(task)) return false;
+  waiting_.insert(task);
+  return true;
+}
+
 // Nodes take their own tasks first. Then the least busy take the others.
 void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
   const int64_t now_ms = steady_ms();
@@ -195,11 +240,15 @@ void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
     if (worker.hangs) slots = all_hang ? 1 : 0;
     return is_admitted(worker) && worker.rest_until_ms <= now_ms && worker.running.size() < slots;
   };
+  const auto suits = [&](NodeId node, uint64_t task) {
+    const auto found = shunned_.find(task);
+    return found == shunned_.end() || found->second != workers_[node].machine || !has_other_machine(task);
+  };
   const auto start = [&](NodeId node, uint64_t task) {
-    if (task != kTest && waiting_.erase(task) == 0) return;
+    if (task != kTest && (!suits(node, task) || waiting_.erase(task) == 0)) return;
     workers_[node].running.insert(calls_made_.size());
     calls.start(calls_made_.size(), node, task == kTest ? test_.request : make(task), {});
-    calls_made_.emplace_back(node, task);
+    calls_made_.push_back({node, task, now_ms});
   };
   for (NodeId node = 0; node < workers_.size(); ++node) {
     if (const Worker& worker = workers_[node]; worker.up && worker.admission == Admission::kUntested &&
@@ -210,7 +259,9 @@ void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
   }
   for (unsigned slots = 1; slots <= slots_; ++slots) {
     for (NodeId node = 0; node < workers_.size() && !waiting_.empty(); ++node) {
-      if (has_room(workers_[node], slots)) start(node, *waiting_.begin());
+      if (!has_room(workers_[node], slots)) continue;
+      const auto task = std::ranges::find_if(waiting_, std::bind_front(suits, node));
+      if (task != waiting_.end()) start(node, *task);
     }
   }
   if (std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.running.empty(); }))

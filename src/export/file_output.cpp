@@ -43,7 +43,7 @@ class FileOutput final : public Output {
 std::unique_ptr<Output> create_file_output(const Path& folder, const Path& path) {
   std::random_device dice;
   return std::make_unique<FileOutput>(
-      folder / fmt::format("{}.{:x}{:x}", path.filename().string(), dice(), dice()), path);
+      folder / fmt::format("{}.{:08x}{:08x}", path.filename().string(), dice(), dice()), path);
 }
 
 }  // namespace prefixsort

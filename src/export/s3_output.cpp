@@ -60,22 +60,36 @@ class UploadOutput final : public Output {
   bool is_taken_ = false;
 };
 
+S3Url claims_for(const std::string& bytes, const S3Url& claims) {
+  return claims + fmt::format("{:016x}-", checksum(bytes));
+}
+
 // For a server with no conditional PUT. Each writer puts a claim and then lists all claims, so of two at
-// least one sees the other's. Whoever sees another steps back for a random while.
-void put_by_claim(const S3Url& url, const std::string& bytes, const S3Url& claims) {
+// least one sees the other's. Whoever sees one for other bytes steps back for a random while.
+//
+// A claim has the bytes, and a later writer takes them for its own, since the first may have died.
+void put_by_claim(const S3Url& url, std::string bytes, const S3Url& claims) {
   constexpr int kTries = 12;
   constexpr unsigned kMostPauseMs = 1000;
-  const S3Url ours = claims + fmt::format("{:016x}-", checksum(bytes));
   std::random_device dice;
   for (int tries = 1;; ++tries) {
+    const std::vector<S3Url> earlier = list_all(claims);
+    for (const S3Url& one : earlier) {
+      const std::optional<std::string> theirs = get_object(one);
+      if (theirs && one.key.starts_with(claims_for(*theirs, claims).key)) bytes = *theirs;
+    }
+    const S3Url ours = claims_for(bytes, claims);
     const S3Url claim = ours + std::to_string(dice());
-    put_object(claim, "");
+    put_object(claim, bytes);
     std::vector<S3Url> rivals = list_all(claims);
     std::erase_if(rivals, [&](const S3Url& one) { return one.key.starts_with(ours.key); });
     const bool decided = find_object(url).has_value();
     if (!decided && rivals.empty()) put_object(url, bytes);
     delete_object(claim);
-    if (decided || rivals.empty()) return;
+    if (decided || rivals.empty()) {
+      for (const S3Url& one : earlier) delete_object(one);
+      return;
+    }
     if (tries == kTries)
       fail(Fault::kBadInput, "another command has claimed {}; finish that one, or delete {}", url.text(),
            rivals.front().text());

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "backup/commands.h"
 #include "base/clock.h"
 #include "base/duration.h"
@@ -216,11 +218,13 @@ void backup(const ApiCall& call) {
                               call.target.number("keep").value_or(0),
                               call.target.flag("from_scratch"),
                               call.target.flag("verify"),
-                              watch_client};
+                              watch_client,
+                              call.target.flag("quick")};
   const Gateway::Slot turn = call.gateway.take_turn();
-  const auto [made, warning] = back_up(call.client, options);
-  Json answer = backup_json(made);
-  answer["warning"] = warning;
+  const BackedUp made = back_up(call.client, options);
+  Json answer = backup_json(made.backup);
+  answer["warning"] = fmt::to_string(fmt::join(made.warnings(), "; "));
+  answer["unread_bytes"] = made.unread_bytes;
   call.answer(answer);
 }
 
@@ -272,7 +276,7 @@ std::vector<Route> job_routes() {
            restore,
            {"place", "version", "backup", "patience", "priority", "max_shrink", "if_version", "keep",
             "request_id", "allow_empty", "discard_appended", "from_scratch"}},
-          {"POST", "/v1/tables/*/backup", backup, {"place", "keep", "from_scratch", "verify"}},
+          {"POST", "/v1/tables/*/backup", backup, {"place", "keep", "from_scratch", "verify", "quick"}},
           {"GET", "/v1/backups", backups, {"place"}, Right::kWrite, true},
           {"GET", "/v1/jobs", list},
           {.method = "GET",

@@ -52,7 +52,31 @@ bool has_appends_of(const pb::Table::Version& version, const pb::Table::Version&
          !std::ranges::binary_search(undone_by(version), last);
 }
 
+// `version` may be of another table or cluster.
+bool has_appends_of(const pb::Table::Version& version, const pb::RestoredFrom& backup) {
+  return version.first_append() == backup.appended().first_append() &&
+         has_appends_of(version, backup.appended());
+}
+
+// If a later backup lacks them, they were discarded where they were appended, and a second site follows.
+bool may_replace(const pb::RestoredFrom& backup, const pb::RestoredFrom& held) {
+  return (backup.series() == held.series() && backup.number() >= held.number()) ||
+         has_appends_of(backup.appended(), held);
+}
+
+bool has_restored_lines_of(const pb::Table::Version& version, const pb::Table::Version& other) {
+  return !other.has_restored() || has_appends_of(version, other.restored()) ||
+         may_replace(version.restored(), other.restored());
+}
+
 }  // namespace
+
+std::optional<pb::Table::Version> appended_in(pb::Table::Version version) {
+  if (version.last_append() == 0)
+    return version.has_restored() ? std::optional(version.restored().appended()) : std::nullopt;
+  version.clear_restored();
+  return version;
+}
 
 pb::Table::Version current_version(const pb::Table& table) {
   return table.versions().empty() ? pb::Table::Version() : *table.versions().rbegin();
@@ -81,12 +105,15 @@ void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec) {
   version.set_job(job);
   version.set_last_append(spec.has_append() ? version.number() : (spec.merge() ? replaced.last_append() : 0));
   if (version.last_append() != 0) version.set_first_append(first_append_after(replaced, job));
+  if (spec.backup().has_appended()) *version.mutable_restored() = spec.backup();
+  if ((spec.merge() || spec.has_append()) && replaced.has_restored())
+    *version.mutable_restored() = replaced.restored();
   Ids undone = undone_by(replaced);
   for (uint64_t number = replaced.number() + 1; spec.has_append() && number < version.number(); ++number)
     undone.push_back(number);
   if (!undone.empty()) *version.mutable_undone() = to_id_set(undone);
   if (follows_append) return;
-  const uint32_t keep = spec.keep();
+  const uint32_t keep = spec.keep() != 0 || table.keep() != 0 ? spec.keep() : spec.backup().keep();
   version.set_replaced(replaced.number());
   if (keep != 0 || table.keep() == 0) table.set_keep(keep != 0 ? keep : kDefaultKeep);
 }
@@ -95,7 +122,8 @@ void roll_back(pb::Table& table, const std::string& name, uint64_t number, bool 
   const pb::Table::Version target =
       find_version(table, name, number != 0 ? number : version_before(table, name));
   number = target.number();
-  if (!discard_appended && !has_appends_of(target, current_version(table))) {
+  const pb::Table::Version current = current_version(table);
+  if (!discard_appended && (!has_appends_of(target, current) || !has_restored_lines_of(target, current))) {
     fail(Fault::kConflict,
          "version {} of {} lacks lines that were appended; add --discard-appended to lose them", number,
          name);
@@ -137,7 +165,10 @@ void check_version(const pb::Table& table, const std::string& name, uint64_t exp
 void check_expectations(const pb::Table& table, const pb::JobSpec& spec) {
   if (spec.has_if_version()) check_version(table, spec.table(), spec.if_version());
   if (spec.has_append()) return;
-  if (!spec.merge() && !spec.discard_appended() && current_version(table).last_append() != 0) {
+  const pb::Table::Version current = current_version(table);
+  const bool is_guarded = current.last_append() != 0 ||
+                          (current.has_restored() && !may_replace(spec.backup(), current.restored()));
+  if (!spec.merge() && !spec.discard_appended() && is_guarded) {
     fail(Fault::kConflict,
          "table {} has appended lines, which this would replace; use `merge`, or add --discard-appended",
          spec.table());

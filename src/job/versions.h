@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "protocol/ids.h"
 #include "protocol/messages.pb.h"
@@ -18,6 +19,8 @@ constexpr uint64_t kDefaultPartBytes = 256 << 20;
 
 // The `first_append` of the version that this append makes.
 uint64_t first_append_after(const pb::Table::Version& base, uint64_t job);
+// What a backup stores of a version, if that has appended lines, be they restored ones.
+std::optional<pb::Table::Version> appended_in(pb::Table::Version version);
 // Makes the job's output the current version. That of an append takes the place of another append's.
 void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec = {});
 // Makes a kept version current: `number`, or for 0 the one that the current one replaced. Throws kMissing,

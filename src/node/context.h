@@ -77,6 +77,9 @@ struct NodeContext {
   Puller puller{network, self.node, limits.open_calls, limits.packet_bytes / 2, limits.threads};
   // More ranges than that would only push each other out of the cache.
   Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once), Rank::kMergeTurn};
+  // For backups and restores. A chain is fetched before its turn, so a mount that hangs holds none.
+  Slots chain_turns{static_cast<unsigned>(std::max<uint64_t>(1, cluster.get()->memory_bytes / (96 << 20))),
+                    Rank::kLoan};
   Tasks tasks;
   DeltaGroups delta_groups;
   WriteBack write_back;

@@ -5,6 +5,7 @@
 #include "exchange/planning/plan.h"
 #include "job/scheduling/safety.h"
 #include "protocol/rpc.h"
+#include "protocol/straggling.h"
 
 namespace prefixsort {
 
@@ -39,6 +40,7 @@ void Restorer::advance() {
     if (!job_.world.nodes[node].can_sort()) hung.insert(node);
   }
   job_.blocked = fetchers_.empty() ? job_.describe_hangs(hung) : "";
+  straggling_ms_ = straggling_ms(took_ms_);
   has_room_ = true;
   is_safe_ = true;
   safe_bytes_ = 0;
@@ -78,7 +80,11 @@ bool Restorer::review(uint32_t number) {
     }
   }
   if (best.safety == Safety::kLost) {
-    if (std::ranges::none_of(range.working, std::bind_front(&Restorer::can_fetch, this))) fetch(number);
+    if (std::ranges::none_of(range.working, std::bind_front(&Restorer::can_fetch, this))) {
+      fetch(number);
+    } else if (range.working.size() == 1 && job_.now_ms() - range.started_ms > straggling_ms_) {
+      fetch(number, *range.working.begin());
+    }
     return false;
   }
   const JobFiles::Attempt& made = job_.files.attempts.at(range.winner);
@@ -93,25 +99,39 @@ bool Restorer::review(uint32_t number) {
   return false;
 }
 
-// A holder of the base is waited for, unless all have failed at it. A node that has failed may lack the
-// mount.
-void Restorer::fetch(uint32_t number) {
+// A machine's nodes may share a full disk, a lost mount or stale keys.
+size_t Restorer::strikes(const Range& range, NodeId node) const {
+  return range.failed_on.count(node) + std::ranges::count_if(range.failed_on, [&](NodeId failed) {
+           return job_.world.machine(failed) == job_.world.machine(node);
+         });
+}
+
+// A holder of the base is waited for, unless all have failed at it. So is a node with the fewest strikes.
+void Restorer::fetch(uint32_t number, NodeId rival) {
   Range& range = ranges_[number];
-  const auto is_fresh = [&](NodeId node) { return can_fetch(node) && !range.failed_on.contains(node); };
+  const auto may_fetch = [&](NodeId node) {
+    return can_fetch(node) && (rival == kNoNode || job_.world.machine(node) != job_.world.machine(rival));
+  };
+  const auto is_fresh = [&](NodeId node) { return may_fetch(node) && strikes(range, node) == 0; };
   const bool uses_base = range.failed_on.size() < 2 && std::ranges::any_of(base_holders(range), is_fresh);
   if (!uses_base && !has_room_) return;
-  const bool takes_any = !uses_base && std::ranges::none_of(fetchers_, is_fresh);
+  size_t fewest = 0;
+  if (!uses_base && rival == kNoNode && !range.failed_on.empty()) {
+    fewest = SIZE_MAX;
+    for (const NodeId node : fetchers_) fewest = std::min(fewest, strikes(range, node));
+  }
   NodeId best = kNoNode;
   const auto load_of = [&](NodeId node) { return std::pair(loads_[node].fetches, loads_[node].segments); };
   for (const NodeId node : uses_base ? base_holders(range) : fetchers_) {
-    if ((takes_any || is_fresh(node)) && job_.picker.rested(node) &&
+    if (may_fetch(node) && strikes(range, node) == fewest && job_.picker.rested(node) &&
         loads_[node].fetches < job_.range_slots && (best == kNoNode || load_of(node) < load_of(best)))
       best = node;
   }
   if (best == kNoNode) {
-    has_room_ &= uses_base || !range.failed_on.empty();
+    has_room_ &= uses_base || rival != kNoNode || !range.failed_on.empty();
     return;
   }
+  races_ += rival == kNoNode ? 0 : 1;
   pb::RestoreRange restore;
   restore.set_place(job_.record.spec().input());
   *restore.mutable_span() = spans_.spans(static_cast<int>(number));
@@ -128,6 +148,17 @@ void Restorer::fetch(uint32_t number) {
   start(number, std::move(command), &Load::fetches);
 }
 
+// None while a node with fewer strikes rests.
+NodeId Restorer::target_after_failure(const Range& range, NodeId from) {
+  NodeId best = job_.picker.recovery_target(from, [&](NodeId node) { return strikes(range, node); });
+  for (const NodeId node : fetchers_) {
+    if (best != kNoNode && job_.world.machine(node) != job_.world.machine(from) &&
+        strikes(range, node) < strikes(range, best))
+      best = node;
+  }
+  return job_.picker.rested(best) ? best : kNoNode;
+}
+
 void Restorer::copy(uint32_t number, NodeId from) {
   constexpr unsigned kCopiesPerNode = 3;
   if (loads_[from].copies >= kCopiesPerNode || !job_.picker.rested(from)) return;
@@ -136,8 +167,7 @@ void Restorer::copy(uint32_t number, NodeId from) {
   for (const NodeId node : base_holders(range)) {
     if (job_.picker.usable(node) && job_.world.copy_sets.apart(from, node)) target = node;
   }
-  if (range.failed_on.contains(target))
-    target = job_.picker.recovery_target(from, [&](NodeId node) { return range.failed_on.count(node); });
+  if (target != kNoNode && strikes(range, target) > 0) target = target_after_failure(range, from);
   if (target == kNoNode) return;
   ++loads_[target].segments;
   const pb::FileName name = file_name(job_.record.id(), pb::KIND_SEGMENT, range.winner);
@@ -148,12 +178,18 @@ void Restorer::start(uint32_t number, NodeCommand command, unsigned Load::* task
   Range& range = ranges_[number];
   range.working.insert(command.node);
   ++(loads_[command.node].*tasks);
-  command.settled = [this, &range, tasks, node = command.node](const Outcome& outcome) {
+  range.started_ms = job_.now_ms();
+  command.settled = [this, &range, tasks, node = command.node,
+                     started_ms = range.started_ms](Outcome outcome) {
     range.working.erase(node);
     --(loads_[node].*tasks);
     if (outcome.error && outcome.error->fault() != Fault::kCancelled)
       range.failed_on.insert(outcome.culprit == kNoNode ? node : outcome.culprit);
     if (!outcome.error) job_.picker.note_success(node);
+    if (!outcome.error && tasks == &Load::fetches) took_ms_.push_back(job_.now_ms() - started_ms);
+    // The place has been read already, so a refusal may be this machine's own trouble.
+    if (outcome.error && outcome.error->fault() == Fault::kBadInput)
+      outcome.error = Error(Fault::kDisk, outcome.error->what());
     job_.note_failure(outcome, node, range.failures);
   };
   job_.commands.push_back(std::move(command));

@@ -20,7 +20,7 @@ class Restorer {
   Ids winners() const;
   std::map<uint32_t, pb::FileName> shared_segments() const;
   const KeyList& splitters() const { return splitters_; }
-  static unsigned races() { return 0; }
+  unsigned races() const { return races_; }
 
  private:
   struct Range {
@@ -29,6 +29,7 @@ class Restorer {
     uint64_t winner = 0;
     bool is_unchanged = false;  // so that segment stands for it
     std::set<NodeId> working;
+    int64_t started_ms = 0;  // its latest task
     std::set<NodeId> failed_on;
     unsigned failures = 0;
   };
@@ -43,7 +44,9 @@ class Restorer {
   bool are_checked(const std::vector<NodeId>& holders, const pb::FileName& name);
   const std::vector<NodeId>& base_holders(const Range& range) const;
   bool can_fetch(NodeId node) const;
-  void fetch(uint32_t number);
+  size_t strikes(const Range& range, NodeId node) const;
+  void fetch(uint32_t number, NodeId rival = kNoNode);
+  NodeId target_after_failure(const Range& range, NodeId from);
   void copy(uint32_t number, NodeId from);
   void start(uint32_t number, NodeCommand command, unsigned Load::* tasks);
 
@@ -56,6 +59,9 @@ class Restorer {
   std::vector<NodeId> fetchers_;
   bool has_room_ = true;  // on any of those, in this pass
   CopyChecks checks_{job_.world};
+  std::vector<int64_t> took_ms_;  // for the finished fetches
+  int64_t straggling_ms_ = 0;
+  unsigned races_ = 0;
   uint64_t attempts_ = 0;
   uint64_t safe_bytes_ = 0;
   bool is_safe_ = false;

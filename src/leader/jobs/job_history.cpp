@@ -36,6 +36,13 @@ std::string_view difference(const pb::JobRecord& job, pb::JobSpec spec, std::vec
   spec.clear_nodes();
   if (first.has_nodes()) spec.set_nodes(first.nodes());
   spec.set_upload_digest(first.upload_digest());
+  // A repeat of a restore is the same request, whichever backups the place has by then.
+  if (spec.input_kind() == pb::INPUT_BACKUP) {
+    *spec.mutable_layout() = first.layout();
+    spec.clear_backup();
+    if (first.has_backup()) *spec.mutable_backup() = first.backup();
+    if (!first.has_backup() && spec.keep() == 0) spec.set_keep(first.keep());  // release 0.8.0 filled it in
+  }
   // A merge is given its base's part size when it starts.
   if (spec.layout().part_bytes() == 0) spec.mutable_layout()->set_part_bytes(first.layout().part_bytes());
   return first.SerializeAsString() == spec.SerializeAsString() ? "" : "had other options";

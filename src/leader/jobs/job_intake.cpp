@@ -62,6 +62,8 @@ pb::JobRecord JobQueue::new_record(uint64_t job) {
 
 // Spares the client the wait, and the upload. The check that counts is at the commit.
 void JobQueue::check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const {
+  if (find_view(context_.records, spec.table()))
+    fail(Fault::kTaken, "{} is a view; write to one of its tables", spec.table());
   check_not_upset(record, spec);
   if (job_ahead_of(record) == 0) check_table(context_.records, spec);
 }
@@ -89,7 +91,8 @@ uint64_t JobQueue::find_request(const pb::JobSpec& spec) const {
 pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   const uint64_t job = request.job();
   if (context_.records.jobs().contains(job)) return accepted(job);
-  if (const uint64_t earlier = find_request(request.spec()); earlier != 0) return accepted(earlier);
+  if (const uint64_t earlier = find_request(request.spec()); earlier != 0 || job == 0)
+    return accepted(earlier);
   pb::JobRecord record = new_record(job);
   record.set_loading_for(request.spec().table());
   record.set_is_append(request.spec().has_append());
@@ -206,12 +209,11 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     return accepted(earlier);
   }
   check_name("table", spec.table());
-  if (find_view(context_.records, spec.table()))
-    fail(Fault::kTaken, "{} is a view; write to one of its tables", spec.table());
   if (spec.layout().part_bytes() == 0 && !spec.merge()) fail(Fault::kUsage, "--part-size must be above 0");
   if (std::ranges::count(lost_, job) > 0) fail(Fault::kFailed, "the leader changed");
   const bool upload = context_.records.jobs().contains(job);  // of input, or of removals
-  if (!upload && (request.has_upload() || request.has_plan() || !spec.removals_digest().empty()))
+  if (!upload &&
+      (request.has_upload() || spec.input_kind() == pb::INPUT_BACKUP || !spec.removals_digest().empty()))
     fail(Fault::kFailed,
          "the cluster no longer has what was uploaded for this job, as after a restore: run it again");
 

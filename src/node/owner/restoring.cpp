@@ -64,8 +64,8 @@ pb::Receipt restore_range(NodeContext& node, uint64_t job, const pb::RestoreRang
                                             Storage::kInput, [&] { task.check(); }});
   const std::unique_ptr<Segment> base(
       command.has_base() ? new Segment(node.store.open_segment(command.base())) : nullptr);
-  Chain chain(place, command.span());
-  const KeyFile* first = chain.fetch([&](const pb::BackupFile& piece, uint64_t segments) {
+  auto chain = std::make_unique<Chain>(place, command.span());
+  const KeyFile* first = chain->fetch([&](const pb::BackupFile& piece, uint64_t segments) {
     return base && (base->metadata().restored_piece() == piece.checksum() ||
                     hash_of_segment(command.base(), base->metadata().kept().digest()) == segments);
   });
@@ -74,12 +74,15 @@ pb::Receipt restore_range(NodeContext& node, uint64_t job, const pb::RestoreRang
   metadata.set_restored_piece(command.span().top().checksum());
   *metadata.mutable_input()->mutable_totals() = command.table();
   const Draft draft(node.store.draft_path());
+  std::shared_ptr<void> turn = node.chain_turns.take([&] { task.check(); });
   if (first != nullptr) {
-    write_whole(node.create_cold(draft), chain, *first, command, metadata);
+    write_whole(node.create_cold(draft), *chain, *first, command, metadata);
   } else if (base) {
     node.store.check_on_failure(
-        command.base(), [&] { write_delta(File::create(draft.path()), chain, *base, command, metadata); });
+        command.base(), [&] { write_delta(File::create(draft.path()), *chain, *base, command, metadata); });
   }
+  chain.reset();
+  turn.reset();
   if (to_totals(metadata.read()) != to_totals(command.span().totals()))
     fail(Fault::kCorrupt, "the keys of {}{} do not match their digest", place.path(),
          BackupPlace::name_of(command.span().top()));

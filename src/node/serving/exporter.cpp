@@ -1,5 +1,6 @@
 #include "node/serving/exporter.h"
 
+#include "backup/chain.h"
 #include "backup/index.h"
 #include "backup/write_span.h"
 #include "base/disk_call.h"
@@ -109,6 +110,8 @@ void Exporter::serve(const std::shared_ptr<const pb::Request>& request,
     check();
     const Roots roots(node_.cluster.get()->output_roots, "output");
     try {
+      if (request->root_step().has_target() && request->root_step().action() == pb::RootStep::PUT_MARK)
+        check_spares_backups(request->root_step().target(), {roots});
       if (request->has_backup_step()) return run(roots, *backup, check).SerializeAsString();
       return request->has_root_step() ? run_root_step(roots, request->root_step()).SerializeAsString()
                                       : run(roots, request->export_step(), check).SerializeAsString();
@@ -117,7 +120,7 @@ void Exporter::serve(const std::shared_ptr<const pb::Request>& request,
     }
   };
   workers_.post(request->has_backup_step() ? backup->place() + "/" : path_of(*request),
-                takes_slot(request->export_step()) || backup->has_span(),
+                takes_slot(request->export_step()) || backup->has_span() || backup->has_check(),
                 [=, this] { answer_or_refuse(*call, work, node_.name + ": "); });
 }
 
@@ -139,22 +142,27 @@ pb::IdSet Exporter::run(const Roots& roots, const pb::ExportStep& step, const st
 pb::BackupReply Exporter::run(const Roots& roots, const pb::BackupStep& step,
                               const std::function<void()>& check) {
   const bool writes = step.has_root() || step.has_span() || step.has_publish();
-  if (writes) check_identity(roots, Path(step.place()) / BackupPlace::kFiles, step.root());
+  const auto check_mount = [&] {
+    if (writes) check_identity(roots, Path(step.place()) / BackupPlace::kFiles, step.root());
+  };
+  check_mount();
   const Roots inputs(node_.cluster.get()->input_roots);
   const bool is_input = !writes && (step.restores() || inputs.root_of(step.place() + "/"));
   const BackupPlace place(step.place(),
                           {is_input ? inputs : roots, node_.store.scratch(), Storage::kOutput, check});
-  if (step.has_read()) return read_backup(place, step.read());
-  if (step.has_survey()) return survey_backup(place, step.survey());
-  if (step.has_publish()) return publish_backup(place, step.publish());
-  if (step.has_span()) {
+  pb::BackupReply reply = [&] {
+    if (step.has_read()) return read_backup(place, step.read());
+    if (step.has_survey()) return survey_backup(place, step.survey());
+    if (step.has_check()) return check_chain(place, step.check());
+    if (step.has_publish()) return publish_backup(place, step.publish());
+    if (!step.has_span()) return read_backup_index(place);
     const std::shared_ptr<void> slot = workers_.take_slot(check);
-    return write_span(
-        {*client(), Draft(node_.store.draft_path()).path(), std::bind_front(&Store::open_keys, &node_.store)},
-        place, step.span());
-  }
-  pb::BackupReply reply;
-  *reply.mutable_index() = read_backup_index(place);
+    return write_span({*client(), Draft(node_.store.draft_path()).path(),
+                       std::bind_front(&Store::open_keys, &node_.store), node_.chain_turns},
+                      place, step.span());
+  }();
+  check_mount();
+  reply.set_task(step.task());
   return reply;
 }
 

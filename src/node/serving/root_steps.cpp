@@ -18,6 +18,15 @@ std::string root_of(const Roots& roots, const std::string& folder, const std::st
   return *root;
 }
 
+// The node that made one of these folders may have died before it synced the name.
+void sync_up_to_root(const std::string& folder, const std::string& root) {
+  if (is_s3_url(folder)) return;
+  const DiskCall call(Storage::kOutput);
+  const Path top = std::filesystem::canonical(root);
+  for (Path path = std::filesystem::canonical(folder); path != top && path.has_relative_path();)
+    sync_folder(path = path.parent_path());
+}
+
 }  // namespace
 
 pb::RootView run_root_step(const Roots& roots, const pb::RootStep& step) {
@@ -33,6 +42,7 @@ pb::RootView run_root_step(const Roots& roots, const pb::RootStep& step) {
   if (step.action() == pb::RootStep::PUT_MARK) {
     view.set_mark(random_id() | 1);
     put_mark(folder, view.mark());
+    sync_up_to_root(folder, view.root());
     // A bucket's rule that expires old exports would take the identity too, if that grew old.
     if (is_recorded && is_s3_url(folder)) put_mark(view.root(), recorded->identity());
   } else if (step.action() == pb::RootStep::REMOVE_MARK) {

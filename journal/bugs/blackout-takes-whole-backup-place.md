@@ -1,0 +1,13 @@
+# A power cut took a place whose name was never synced
+
+A tester, a model, found it.
+
+**How it showed.** A node died between making the place's folder and syncing the one above. Three backups were confirmed, and a power cut took them all.
+
+**Cause.** `make_folder` syncs only what it makes itself.
+
+**Fix.** The mark that starts each backup and each export by nodes now syncs every folder from there up to the output root. The name of an output root that a dying node has just made is still left to the file system, since nodes may have no right to open the folder above it.
+
+**Test.** The case `blackout-takes-whole-backup-place`.
+
+**Cost.** A few syncs of folders a command.

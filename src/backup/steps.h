@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/node_work.h"
+#include "protocol/backup.pb.h"
+
+namespace prefixsort {
+
+// Has the nodes work at one place. One machine may misread it, so a reply that warns of damage counts only
+// once a second machine has given one too.
+class BackupSteps {
+ public:
+  BackupSteps(ClusterClient& client, const std::string& place);
+
+  pb::BackupReply run();
+  // `prepare` sets the step for a task.
+  void run_all(const std::map<uint64_t, NodeId>& tasks, const std::function<void(uint64_t task)>& prepare,
+               const std::function<void(const pb::BackupReply&)>& take);
+
+  // For a place without an identity. A node may lack the mount, or have an old copy, so all are asked. From
+  // then on, only those that see this index or a later one get a restore's work.
+  pb::BackupIndex find_newest();
+
+  NodeWork work;
+  pb::BackupStep step;
+
+ private:
+  pb::Request request() const;
+  bool are_most_witnesses(bool has_backups) const;
+};
+
+}  // namespace prefixsort
