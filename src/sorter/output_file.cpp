@@ -9,8 +9,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
+#include <csignal>
 #include <cstring>
+#include <map>
 #include <utility>
 
 #include "base/access.h"
@@ -48,9 +51,31 @@ bool copy_to_mapping(char* out, uint64_t offset, std::string_view bytes) {
   return is_ready;
 }
 
-Path draft_name_for(const Path& target) {
-  return target.parent_path() / fmt::format(".prefixsort-{}-{}.tmp", ::getpid(), unix_ms());
+Path draft_name_in(const Path& folder) {
+  return folder / fmt::format(".prefixsort-{}-{}.tmp", ::getpid(), unix_ms());
 }
+
+// Puts off requests to end the process. A mask would only pass them to another thread.
+class DeferredSignals {
+ public:
+  DeferredSignals() {
+    for (auto& [number, handler] : handlers_)
+      handler = std::signal(number, [](int got) { pending_ |= 1U << got; });
+  }
+  DeferredSignals(const DeferredSignals&) = delete;
+  DeferredSignals& operator=(const DeferredSignals&) = delete;
+  ~DeferredSignals() {
+    for (const auto& [number, handler] : handlers_) {
+      static_cast<void>(std::signal(number, handler));
+      if ((pending_ >> number & 1U) != 0) static_cast<void>(std::raise(number));
+    }
+    pending_ = 0;
+  }
+
+ private:
+  static inline std::atomic<unsigned> pending_ = 0;
+  std::map<int, void (*)(int)> handlers_ = {{SIGHUP, {}}, {SIGINT, {}}, {SIGQUIT, {}}, {SIGTERM, {}}};
+};
 
 }  // namespace
 
@@ -77,12 +102,14 @@ OutputFile::OutputFile(const Path& path, const Path& scratch, const FileNames& i
     // Others may write to an empty file while the sort runs.
     const int appends = S_ISREG(old.st_mode) && !overwrites ? O_APPEND : 0;
     file_ = adopt(::open(path.c_str(), O_WRONLY | O_CLOEXEC | appends), path);
-    if (overwrites) open_file_ = std::exchange(file_, File::temporary(scratch));
+    if (!overwrites) return;
+    open_file_ = std::exchange(file_, {});
+    open_draft(scratch, scratch / "(scratch)", S_IRUSR | S_IWUSR);
     return;
   }
   if (exists && ::faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) != 0) fail_to_write(path);
   target_ = target;
-  open_draft(path, exists ? S_IRUSR | S_IWUSR : DEFFILEMODE);
+  open_draft(target.parent_path(), path, exists ? S_IRUSR | S_IWUSR : DEFFILEMODE);
   try {
     if (exists) copy_access(target, file_);
   } catch (const Error&) {
@@ -91,24 +118,45 @@ OutputFile::OutputFile(const Path& path, const Path& scratch, const FileNames& i
   }
 }
 
-// Its room is taken first, so that a full disk leaves the old content.
-void OutputFile::copy_to_open_file() const {
+// Its room is taken first, so that a full disk leaves the old content. If the copy still breaks off,
+// the draft stays.
+void OutputFile::copy_to_open_file() {
   const int descriptor = open_file_.descriptor();
   const uint64_t bytes = file_.size();
   if (bytes > 0 && ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(bytes)) != 0 &&
       errno != EOPNOTSUPP)
     fail_to_write(open_file_.path());
-  for (uint64_t at = 0; at < bytes; at += kWindowBytes)
-    open_file_.write_at(at, file_.read_at(at, std::min(kWindowBytes, bytes - at)));
-  if (::ftruncate(descriptor, static_cast<off_t>(bytes)) != 0) fail_to_write(open_file_.path());
-  if (is_input_) open_file_.sync();
+  if (is_input_) file_.sync();
+  const DeferredSignals deferred;
+  name_draft();
+  if (is_input_) sync_folder(draft_folder_);
+  try {
+    for (uint64_t at = 0; at < bytes; at += kWindowBytes)
+      open_file_.write_at(at, file_.read_at(at, std::min(kWindowBytes, bytes - at)));
+    if (::ftruncate(descriptor, static_cast<off_t>(bytes)) != 0) fail_to_write(open_file_.path());
+    if (is_input_) open_file_.sync();
+  } catch (const Error& error) {
+    fail(error.fault(), "{}; the sorted lines are in {}", error.what(),
+         std::exchange(draft_name_, {}).string());
+  }
+  remove_draft();
+  draft_name_.clear();
 }
 
-void OutputFile::open_draft(const Path& path, unsigned mode) {
+void OutputFile::name_draft() {
+  if (!draft_name_.empty()) return;
+  draft_name_ = draft_name_in(draft_folder_);
+  const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
+  if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, draft_name_.c_str(), AT_SYMLINK_FOLLOW) != 0)
+    fail_to_write(file_.path());
+}
+
+void OutputFile::open_draft(const Path& folder, const Path& path, unsigned mode) {
+  draft_folder_ = folder;
   // A nameless draft vanishes even on SIGKILL. Network file systems have no such thing.
-  int descriptor = ::open(target_.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, mode);
+  int descriptor = ::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, mode);
   if (descriptor < 0 && errno == EOPNOTSUPP) {
-    draft_name_ = draft_name_for(target_);
+    draft_name_ = draft_name_in(folder);
     descriptor = ::open(draft_name_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, mode);
   }
   file_ = adopt(descriptor, path);
@@ -186,12 +234,7 @@ void OutputFile::commit() {
   // Its owner may have changed who has access while the sort ran.
   if (std::filesystem::is_regular_file(target_)) copy_access(target_, file_);
   if (is_input_) file_.sync();
-  if (draft_name_.empty()) {
-    draft_name_ = draft_name_for(target_);
-    const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
-    if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, draft_name_.c_str(), AT_SYMLINK_FOLLOW) != 0)
-      fail_to_write(file_.path());
-  }
+  name_draft();
   if (::rename(draft_name_.c_str(), target_.c_str()) != 0) fail_to_replace(file_.path());
   draft_name_.clear();
 }

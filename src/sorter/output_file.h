@@ -38,15 +38,17 @@ class OutputFile {
   static constexpr uint64_t kFillMemoryBytes = 2 << 20;  // resident during each `fill`
 
  private:
-  void open_draft(const Path& path, unsigned mode);
+  void open_draft(const Path& folder, const Path& path, unsigned mode);
+  void name_draft();
   void remove_draft() const;
-  void copy_to_open_file() const;
+  void copy_to_open_file();
   void grow(uint64_t offset);
   void map(uint64_t begin);
 
   File file_;
   File open_file_;
-  Path target_;      // empty for a stream
+  Path target_;  // empty for a stream
+  Path draft_folder_;
   Path draft_name_;  // empty while the draft has none
   uint64_t claimed_bytes_ = 0;
   uint64_t file_bytes_ = 0;
