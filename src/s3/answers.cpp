@@ -38,12 +38,13 @@ bool is_busy(unsigned status) {
   std::string advice = "check its name, and the nodes' AWS variables";
   if (status == 403 && settings.access_key.empty() && settings.credentials_file.empty())
     advice = "start the nodes with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
-  if (code == "ExpiredToken") {
-    // Whatever renews the file may be a little late.
-    if (!settings.credentials_file.empty())
-      throw Error(Fault::kUnreachable, fmt::format("{}; renew {}", reason, settings.credentials_file));
+  // Whatever renews the file may be a little late, or write one value at a time.
+  const bool blames_keys = code == "ExpiredToken" || code == "InvalidToken" || code == "InvalidTokenId" ||
+                           code == "InvalidAccessKeyId" || code == "SignatureDoesNotMatch";
+  if (blames_keys && !settings.credentials_file.empty())
+    throw Error(Fault::kUnreachable, fmt::format("{}; renew {}", reason, settings.credentials_file));
+  if (code == "ExpiredToken")
     advice = "name a file in the nodes' AWS_SHARED_CREDENTIALS_FILE in place of their keys, and renew it";
-  }
   fail(Fault::kBadInput, "cannot {} {} ({}); {}",
        request.method == "GET" || request.method == "HEAD" ? "read" : "write",
        (request.url + (request.query.contains("prefix") ? request.query.at("prefix") : "")).text(), reason,

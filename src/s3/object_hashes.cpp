@@ -51,11 +51,13 @@ bool has_md5_etag(const S3Object& object, const S3Call& answer) {
     return false;
   // With --no-compat, MinIO gives a random UUID, of version 4, to an object that was sent without its MD5.
   const bool is_uuid = etag[13] == '4' && std::string_view("89ab").find(etag[17]) != std::string_view::npos;
-  if (!has_parts && is_uuid && answer.header("server").starts_with("MinIO")) return false;
-  // AWS's default, a key of the server's own, changes no ETag. On MinIO it changes those of parts.
+  const bool is_minio = answer.header("server").starts_with("MinIO");
+  if (!has_parts && is_uuid && is_minio) return false;
+  // AWS's default, a key of the server's own, changes no ETag there or on MinIO. Elsewhere it may change
+  // those of parts.
   const std::string encryption = answer.header("x-amz-server-side-encryption");
   return encryption.empty() ||
-         (encryption == "AES256" && (!has_parts || answer.header("server") == "AmazonS3"));
+         (encryption == "AES256" && (!has_parts || is_minio || answer.header("server") == "AmazonS3"));
 }
 
 std::vector<ExpectedHash> ObjectHashes::all() {

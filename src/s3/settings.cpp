@@ -1,6 +1,7 @@
 #include "s3/settings.h"
 
-#include <boost/property_tree/ini_parser.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <cstdlib>
 #include <map>
 #include <mutex>
@@ -14,6 +15,27 @@ namespace {
 
 bool fits_host_name(std::string_view text) {
   return text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string_view::npos;
+}
+
+// AWS's format is not quite INI: a colon may stand for "=", and lines that are indented further than a
+// setting are nested in it.
+std::map<std::string, std::string> read_profile(const std::string& text, const std::string& profile) {
+  std::map<std::string, std::string> values;
+  std::istringstream stream(text);
+  bool is_inside = false;
+  size_t setting_indent = std::string::npos;
+  for (std::string line; std::getline(stream, line);) {
+    const size_t indent = line.find_first_not_of(" \t");
+    boost::trim(line);
+    if (line.empty() || line[0] == '#' || line[0] == ';' || indent > setting_indent) continue;
+    setting_indent = line[0] == '[' ? std::string::npos : indent;
+    if (line[0] == '[')
+      is_inside = boost::trim_copy(line.substr(1, line.find(']') - 1)) == profile;
+    else if (const size_t sign = line.find_first_of("=:"); is_inside && sign != std::string::npos)
+      values[boost::to_lower_copy(boost::trim_copy(line.substr(0, sign)))] =
+          boost::trim_copy(line.substr(sign + 1));
+  }
+  return values;
 }
 
 struct Regions {
@@ -57,18 +79,10 @@ const S3Settings& S3Settings::from_environment() {
 }
 
 void S3Settings::take_credentials(const std::string& text) {
-  boost::property_tree::ptree profiles;
-  std::istringstream stream(text);
-  try {
-    boost::property_tree::read_ini(stream, profiles);
-  } catch (const boost::property_tree::ini_parser_error& error) {
-    fail(Fault::kBadInput, "{}, line {}: {}", credentials_file, error.line(), error.message());
-  }
-  // A profile's name may have dots.
-  const auto value = [&](const char* name) { return profiles.get({profile + "\n" + name, '\n'}, ""); };
-  access_key = value("aws_access_key_id");
-  secret_key = value("aws_secret_access_key");
-  session_token = value("aws_session_token");
+  std::map<std::string, std::string> values = read_profile(text, profile);
+  access_key = values["aws_access_key_id"];
+  secret_key = values["aws_secret_access_key"];
+  session_token = values["aws_session_token"];
   if (access_key.empty() || secret_key.empty())
     fail(Fault::kBadInput, "{} needs aws_access_key_id and aws_secret_access_key under [{}]; see AWS_PROFILE",
          credentials_file, profile);
