@@ -11,3 +11,5 @@ members follow. The manual promises to read that second file. A job that is give
 A cut after the first member likewise leaves an ordinary `.gz`. Only a fact from outside can tell, such as last night's size, which `--max-shrink` uses.
 
 **Test.** The case `gzip-cut-after-whole-line`, which is expected to fail.
+
+After 0.8.0, a lone member is refused too if it ends in mid-line and unpacks to a multiple of 16 KiB. That wrongly refuses one in 16,384 sound files without a last LF. `BlocksThatEndInMidLineAreWholeOnlyIfTheLastIsShort` shows it.

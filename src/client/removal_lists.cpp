@@ -41,6 +41,11 @@ SourceRuns sort_keys(const ChunkFile& keys, const RemovalLists::Options& options
   return opened;
 }
 
+bool has_marked_key(const SourceRuns& keys) {
+  SliceCursor cursor(keys, {std::string(kByteOrderMark)});
+  return cursor.next() && cursor.entry().key.starts_with(kByteOrderMark);
+}
+
 bool has_inner_cr(std::string_view key) {
   const size_t cr = key.find('\r');
   return cr != std::string_view::npos && key.find_first_not_of('\r', cr) != std::string_view::npos;
@@ -158,7 +163,7 @@ void read_list(InputPiece list, const LineReaderOptions& reading,
   LineReader lines(only(std::move(list)), reading);
   std::string buffer(kMaxKeyBytes + 1, '\0');
   for (bool first = true; const size_t size = lines.read(buffer.data(), buffer.size()); first = false) {
-    if (first && std::string_view(buffer.data(), size).starts_with("\xef\xbb\xbf")) {
+    if (first && std::string_view(buffer.data(), size).starts_with(kByteOrderMark)) {
       fail(Fault::kBadInput,
            "{} starts with a byte order mark, which would be part of its first key. Save it without one and "
            "with LF line ends, as dos2unix does; if the key really starts so, put another first",
@@ -209,6 +214,7 @@ ChunkSource RemovalLists::chunks(pb::TableView table) const {
   const uint64_t most_bytes =
       table.has_summary() ? kMostChunkBytes
                           : std::clamp(totals_.bytes / kWholeChunks, kLeastChunkBytes, kMostChunkBytes);
+  const bool has_mark = has_marked_key(keys_);
   auto cutter = std::make_shared<ListCutter>(keys_, std::move(table), most_bytes, scratch_);
   auto has_prefixes = std::make_shared<std::atomic<bool>>(!prefixes_.empty());
   auto has_told_cr = std::make_shared<std::atomic<bool>>(false);
@@ -216,7 +222,10 @@ ChunkSource RemovalLists::chunks(pb::TableView table) const {
     check();
     if (!has_prefixes->exchange(false)) {
       std::optional<NewChunk> keys = cutter->next();
-      if (keys && !has_told_cr->exchange(true)) keys->description.set_inner_cr(inner_cr_);
+      if (keys && !has_told_cr->exchange(true)) {
+        keys->description.set_inner_cr(inner_cr_);
+        keys->description.set_has_mark(has_mark);
+      }
       return keys;
     }
     NewChunk chunk{ChunkFile(scratch_)};

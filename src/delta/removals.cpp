@@ -1,5 +1,7 @@
 #include "delta/removals.h"
 
+#include "input/decoding/foreign_formats.h"
+
 namespace prefixsort {
 namespace {
 
@@ -25,6 +27,7 @@ bool RemovalFilter::removes(std::string_view key) {
     matches_.set_keys(matches_.keys() + 1);
     if (hashes_matches_) matches_.add_hashes(static_cast<uint32_t>(checksum(key)));
     if (key.find('\r') != std::string_view::npos) matches_.set_with_cr(true);
+    if (key.starts_with(kByteOrderMark)) matches_.set_with_mark(true);
     return true;
   }
   if (listed_.has_prefix_of(key) || taken_down_.matches(key)) return true;

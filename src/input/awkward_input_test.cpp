@@ -64,6 +64,27 @@ TEST_F(AwkwardInputTest, BlocksThatEndInMidLineAreWholeOnlyIfTheLastIsShort) {
   const std::string block = std::string(65'530, '\n') + "a line";
   expect_refusal("seems cut short", [&] { read(gzip(block) + gzip(block)); });
   EXPECT_EQ(read(gzip(block) + gzip(block) + gzip("s end")), block + block + "s end\n");
+  expect_refusal("seems cut short", [&] { read(gzip(block)); });
+  EXPECT_EQ(read(gzip(block + "s")), block + "s\n");
+}
+
+TEST_F(AwkwardInputTest, WebArchivesAreRefusedButNotKeysThatResembleThem) {
+  expect_refusal("WARC archive", [&] { read("WARC/1.1\r\nWARC-Type: warcinfo\r\n\r\n"); });
+  expect_refusal("an ARC archive", [&] {
+    read(
+        "filedesc://a.arc 0.0.0.0 19960923142103 text/plain 76\n1 0 A\nURL IP-address Archive-date "
+        "Content-type\n");
+  });
+  std::string comments;
+  for (int line = 0; line < 1000; ++line) comments += "<!-- a key -->\n";
+  for (const std::string& keys : {"WARC/1.0\nWARC/1.1\n"s, "filedesc://a.arc\nhttp://b/\n"s, comments})
+    EXPECT_EQ(read(keys), keys);
+}
+
+TEST_F(AwkwardInputTest, AStrayByteDoesNotHideWideText) {
+  std::string text = "\xff\xfe";
+  for (const char byte : "http://example.org/\r\n"s) text += {byte, '\0'};
+  for (const std::string& stray : {"\n"s, "\x1a\0"s}) expect_refusal("UTF-16LE", [&] { read(text + stray); });
 }
 
 }  // namespace

@@ -5,11 +5,11 @@
 #include <cstring>
 
 #include "base/cpu.h"
+#include "input/decoding/foreign_formats.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr auto kHeaderStarts = std::to_array<std::string_view>(
     {" CDX ", "!OpenWayback-CDXJ", "!meta ", "!context ", "!id ", "!keys ", "!fields "});
 

@@ -23,6 +23,7 @@ MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const p
   for (const pb::Chunk& chunk : chunks.chunks()) {
     listed_ += chunk.role() == pb::Chunk::REMOVED_KEYS ? chunk.totals().keys() : 0;
     if (inner_cr_.empty()) inner_cr_ = chunk.inner_cr();
+    has_mark_ |= chunk.has_mark();
   }
   // No two ranges share a key.
   for (const uint64_t attempt : winners) {
@@ -39,6 +40,7 @@ void MatchCount::add(const pb::Matches& matches) {
   hashes_.insert(matches.hashes().begin(), matches.hashes().end());
   most_unhashed_ += matches.keys() - matches.hashes_size();
   if (matches.with_cr()) signs_.set_with_cr(true);
+  if (matches.with_mark()) signs_.set_with_mark(true);
   if (matches.has_near_miss()) signs_.set_near_miss(matches.near_miss());
 }
 
@@ -49,8 +51,12 @@ void MatchCount::add_reused(const pb::InputFiles& files) {
 }
 
 // If a listed key with a CR is in the table, the CRs are taken to be meant. Of a line with a CR inside, only
-// the first key can be a near miss, so such a line is proof enough.
+// the first key can be a near miss, so such a line is proof enough. So is one with a byte order mark.
 void MatchCount::check() const {
+  if (has_mark_ && !signs_.with_mark())
+    fail(Fault::kBadInput,
+         "a line of the --remove list starts with a byte order mark, as when lists are joined, but no such "
+         "key does, so it would stay. Save each list without the mark");
   if (signs_.with_cr() || (inner_cr_.empty() && !signs_.has_near_miss())) return;
   // The read-only token may see a job's error, so that must not quote a key, which may be taken down.
   log("listed_with_cr", "{:?}", inner_cr_.empty() ? signs_.near_miss() : inner_cr_);
@@ -62,6 +68,7 @@ void MatchCount::check() const {
 pb::Matches MatchCount::sum() const {
   pb::Matches sum;
   sum.set_with_cr(signs_.with_cr());
+  sum.set_with_mark(signs_.with_mark());
   sum.mutable_hashes()->Assign(hashes_.begin(), hashes_.end());
   sum.set_keys(hashes_.size() + std::min(most_unhashed_, listed_));
   return sum;

@@ -31,6 +31,7 @@ class MatchCount {
   std::set<uint32_t> hashes_;
   uint64_t most_unhashed_ = 0;
   uint64_t least_ = 0;
+  bool has_mark_ = false;
   std::string inner_cr_;
   pb::Matches signs_;  // of CRs
 };

@@ -43,10 +43,12 @@ class JoinedMembers final : public Source {
 
   // A packer that works in blocks ends its members anywhere, and all but the last have one size. So a last
   // line without LF at the end of a full block is half a line, but for once in as many files as a block has
-  // bytes.
+  // bytes. A lone member has none to compare with, but blocks have round sizes.
   void check_end() const {
     constexpr uint64_t kLeastBlockBytes = 16 << 10;
-    if (last_.ends_line || last_.bytes != before_last_.bytes || last_.bytes < kLeastBlockBytes) return;
+    const bool is_full =
+        before_last_.bytes > 0 ? last_.bytes == before_last_.bytes : last_.bytes % kLeastBlockBytes == 0;
+    if (last_.ends_line || !is_full || last_.bytes < kLeastBlockBytes) return;
     fail(
         Fault::kBadInput,
         "{} ends in mid-line after a full block, so it seems cut short; replace the file, or if it is whole, "

@@ -27,7 +27,7 @@ bool is_control(uint32_t code) { return code < ' ' && code != '\t' && code != '\
 
 // Without a UTF-8 byte order mark and leading white space.
 std::string_view trimmed(std::string_view head) {
-  if (head.starts_with("\xef\xbb\xbf")) head.remove_prefix(3);
+  if (head.starts_with(kByteOrderMark)) head.remove_prefix(kByteOrderMark.size());
   return head.substr(std::min(head.size(), head.find_first_not_of(" \t\r\n")));
 }
 
@@ -114,6 +114,8 @@ bool is_zstd(std::string_view head) {
          (head.size() == kHeadBytes && ZSTD_getErrorCode(result) == ZSTD_error_srcSize_wrong);
 }
 
+bool is_warc(std::string_view head) { return matches(head, "WARC/?.?") && contains(head, "\nWARC-Type:"); }
+
 struct WideEncoding {
   std::string_view name;
   size_t unit_bytes;
@@ -123,14 +125,18 @@ struct WideEncoding {
 constexpr auto kWideEncodings = std::to_array<WideEncoding>(
     {{"UTF-32LE", 4, false}, {"UTF-32BE", 4, true}, {"UTF-16LE", 2, false}, {"UTF-16BE", 2, true}});
 
-// Whether it is valid text without control characters. Most pairs of bytes are some character, so it must
-// also have a byte order mark and a line end, or be mostly ASCII.
+// Whether it is valid text with hardly a control character. Most pairs of bytes are some character, so it
+// must also have a byte order mark and a line end, or be mostly ASCII, or have many line ends and few other
+// LF bytes.
 bool is_wide_text(std::string_view head, const WideEncoding& encoding) {
-  if (head.size() % encoding.unit_bytes != 0 || !contains(head, kNul)) return false;
+  if (!contains(head, kNul)) return false;
+  constexpr size_t kUnitsPerStray = 16;
+  constexpr size_t kManyLines = 8;
+  size_t strays = head.size() % encoding.unit_bytes;  // as when a program has added an LF
   const size_t units = head.size() / encoding.unit_bytes;
   size_t ascii = 0;
   bool has_mark = false;
-  bool has_line_end = false;
+  size_t line_ends = 0;
   bool in_surrogate_pair = false;
   for (size_t i = 0; i < units; ++i) {
     uint32_t code = 0;
@@ -139,14 +145,19 @@ bool is_wide_text(std::string_view head, const WideEncoding& encoding) {
       code = code << 8 | static_cast<uint8_t>(head[(i * encoding.unit_bytes) + place]);
     }
     const bool ends_pair = code >> 10 == 0xdc00 >> 10;
-    if (is_control(code) || code > 0x10ffff || code == 0xffff || ends_pair != in_surrogate_pair) return false;
+    if (code == 0 || code > 0x10ffff || code == 0xffff || ends_pair != in_surrogate_pair) return false;
     in_surrogate_pair = code >> 10 == 0xd800 >> 10;
     has_mark = has_mark || (i == 0 && code == 0xfeff);
-    has_line_end = has_line_end || code == '\n';
+    strays += static_cast<size_t>(is_control(code));
+    line_ends += static_cast<size_t>(code == '\n');
     ascii += static_cast<size_t>(code < 0x80);
   }
-  if (has_mark) return has_line_end || 2 * ascii >= units;
-  return has_line_end && units >= 4 && 2 * ascii > units;
+  if (strays > units / kUnitsPerStray) return false;
+  if (has_mark) return line_ends > 0 || 2 * ascii >= units;
+  // Keys that merely start or end with NUL have no other character of ASCII.
+  const bool has_lines = line_ends >= kManyLines && ascii >= 2 * line_ends &&
+                         4 * line_ends > 3 * static_cast<size_t>(std::ranges::count(head, '\n'));
+  return has_lines || (line_ends > 0 && units >= 4 && 2 * ascii > units);
 }
 
 std::string_view packed_format(std::string_view head) {
@@ -158,13 +169,31 @@ std::string_view packed_format(std::string_view head) {
   if (is_lz4_frame(head)) return "LZ4 data";
   if (is_lzw(head)) return "data packed by `compress`";
   if (is_tar(head)) return "a tar archive";
+  if (is_warc(head)) return "a WARC archive";
+  if (head.starts_with("filedesc://") && contains(head, "\nURL IP-address Archive-date "))
+    return "an ARC archive";
   if (is_zlib(head)) return "zlib data";
   return {};
+}
+
+// Whether a comment of several lines, perhaps after others, hides what follows the head.
+bool is_all_comments(std::string_view head) {
+  if (head.size() < kHeadBytes) return false;
+  bool spans_lines = false;
+  for (head = trimmed(head); head.starts_with("<!--");) {
+    const size_t end = std::min(head.find("-->"), head.size() - 3);
+    const std::string_view comment = head.substr(1, end);
+    spans_lines |= contains(comment, "\n") && !contains(comment, "\n<!--");
+    head = trimmed(head.substr(end + 3));
+  }
+  constexpr size_t kLeastTellingBytes = 256;
+  return spans_lines && head.size() < kLeastTellingBytes;
 }
 
 // Keys may be tags too, so one tag does not make a page.
 bool is_page(std::string_view head) {
   if (!trimmed(head).starts_with('<')) return false;
+  if (is_all_comments(head)) return true;
   std::string text(trimmed(head));
   for (char& byte : text) byte = byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte - 'A' + 'a') : byte;
   constexpr std::array kTags = {"<html", "</html>", "<head>",  "<title>",

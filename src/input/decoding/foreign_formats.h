@@ -7,6 +7,8 @@
 // is not enough: the bytes after it must fit the format too.
 namespace prefixsort {
 
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
 // Archives, compressed data, UTF-16 and UTF-32.
 void refuse_binary_format(std::string_view head, std::string_view name);
 
