@@ -2,6 +2,7 @@
 
 #include "client/descriptors.h"
 #include "client/reading/read_lines.h"
+#include "client/reading/view_parts.h"
 #include "export/export_folder.h"
 #include "sorter/crew.h"
 
@@ -17,7 +18,8 @@ size_t export_threads() { return transfer_threads(32); }
 std::vector<ReadOptions> plan_parts(TableSet& tables, std::optional<uint64_t> count) {
   std::vector<ReadOptions> parts;
   if (tables.is_view()) {
-    for (KeyBounds& bounds : cut_view(tables, count.value_or(tables.summary().parts()), export_threads()))
+    for (KeyBounds& bounds :
+         cut_view(tables, count.value_or(tables.summary().parts()), count.has_value(), export_threads()))
       parts.push_back({.bounds = std::move(bounds)});
   } else if (const std::vector<Part> stored = read_parts(tables.head()); count || stored.empty()) {
     for (Slices& slices : cut_evenly(tables.head(), stored, count.value_or(1), export_threads()))

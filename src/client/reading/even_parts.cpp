@@ -126,37 +126,4 @@ std::vector<Slices> cut_evenly(OpenTable& table, std::vector<Part> stored, uint6
   return stretches;
 }
 
-std::vector<KeyBounds> cut_view(TableSet& view, uint64_t count, size_t threads) {
-  constexpr uint64_t kLeastSamples = 256;
-  struct Sample {
-    TableSeeker* seeker;
-    OrdinalSpan span;
-    uint64_t bytes;
-    std::string key{};
-  };
-  const uint64_t total_bytes = view.summary().totals().bytes();
-  const uint64_t sample_bytes = 1 + (total_bytes / (kLeastSamples + (4 * count)));
-  std::vector<Sample> samples;
-  for (TableSet::Member* one : view.members()) {
-    for (const OrdinalSpan& range : one->table.everything()) {
-      const uint64_t bytes = one->table.range(range.range).totals().bytes();
-      const uint64_t pieces = std::min(range.end, 1 + (bytes / sample_bytes));
-      for (uint64_t piece = 0; piece < pieces; ++piece)
-        samples.push_back({&one->seeker, {range.range, scale(range.end, piece, pieces)}, bytes / pieces});
-    }
-  }
-  Crew().share(samples.size(), threads, [&](size_t at) {
-    samples[at].key = samples[at].seeker->key_at(samples[at].span.range, samples[at].span.begin);
-  });
-  std::ranges::sort(samples, {}, &Sample::key);
-  std::vector<KeyBounds> parts(1);
-  auto sample = samples.begin();
-  for (uint64_t bytes = 0; parts.size() < count;) {
-    while (samples.end() - sample > 1 && bytes < scale(total_bytes, parts.size(), count))
-      bytes += sample++->bytes;
-    parts.push_back({parts.back().to.emplace(samples.empty() ? "" : sample->key)});
-  }
-  return parts;
-}
-
 }  // namespace prefixsort

@@ -10,8 +10,5 @@ using Slices = std::vector<OrdinalSpan>;
 // Cuts a table, given as all its stored parts, into `count` stretches of about equal bytes. Each cut is
 // off by at most one key or a twentieth of a stretch.
 std::vector<Slices> cut_evenly(OpenTable& table, std::vector<Part> stored, uint64_t count, size_t threads);
-// Cuts a view at samples of its tables' keys. Keys that several of them have, or that are hidden, make that
-// uneven.
-std::vector<KeyBounds> cut_view(TableSet& view, uint64_t count, size_t threads);
 
 }  // namespace prefixsort
