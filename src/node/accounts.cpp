@@ -24,6 +24,15 @@ Accounts::Gauges Accounts::read_gauges() {
           network_.statistics().messages_sent};
 }
 
+Traffic Accounts::traffic_of(uint64_t job, const Account& account) {
+  Traffic traffic = network_.meter().of_job(job);
+  std::ranges::transform(traffic.sent, account.carried.sent, traffic.sent.begin(), std::plus());
+  std::ranges::transform(traffic.received, account.carried.received, traffic.received.begin(), std::plus());
+  traffic.repeated += account.carried.repeated;
+  traffic.to_etcd += account.carried.to_etcd;
+  return traffic;
+}
+
 void Accounts::open(uint64_t job) {
   const std::lock_guard lock(mutex_);
   if (job != 0 && !accounts_.contains(job)) accounts_[job].start = read_gauges();
@@ -60,7 +69,7 @@ uint64_t Accounts::sort_bytes(uint64_t job, const Ids& senders) {
 pb::Counts Accounts::read_counts(uint64_t job, const Account& account,
                                  const std::function<bool(NodeId)>& lists_sender) {
   const Gauges end = account.end.value_or(read_gauges());
-  Traffic traffic = network_.meter().of_job(job);
+  Traffic traffic = traffic_of(job, account);
   traffic.sent[index_of(Counter::kUpkeep)] = end.upkeep_sent - account.start.upkeep_sent;
   traffic.received[index_of(Counter::kUpkeep)] = end.upkeep_received - account.start.upkeep_received;
 
@@ -83,8 +92,8 @@ void Accounts::save(uint64_t job, std::optional<Counter> only_if_sent) {
   const std::lock_guard saving(saving_);
   std::unique_lock lock(mutex_);
   const auto found = accounts_.find(job);
-  const Traffic traffic = network_.meter().of_job(job);
   if (found == accounts_.end()) return;
+  const Traffic traffic = traffic_of(job, found->second);
   Traffic& saved = found->second.saved;
   if (only_if_sent && saved.sent[index_of(*only_if_sent)] == traffic.sent[index_of(*only_if_sent)]) return;
   if (std::exchange(saved, traffic) == traffic) return;
@@ -131,11 +140,33 @@ pb::Counts Accounts::counts(const pb::GetCounts& request) {
     account.end = read_gauges();
     ended_.push_back(request.job());
   }
-  for (; ended_.size() > SavedCounts::kJobsKept; ended_.pop_front()) {
-    accounts_.erase(ended_.front());
-    network_.meter().forget(ended_.front());
-  }
   return counts;
+}
+
+void Accounts::forget_old(const std::function<bool(uint64_t)>& has_files) {
+  std::unique_lock lock(mutex_);
+  for (; ended_.size() > SavedCounts::kJobsKept; ended_.pop_front()) {
+    const uint64_t job = old_.emplace_back(ended_.front());
+    Account& account = accounts_.at(job);
+    account.carried = traffic_of(job, account);
+    account.ranges.clear();
+    network_.meter().forget(job);
+  }
+  // Each call follows the end of one job at most, so a few looks keep up.
+  constexpr size_t kLooks = 4;
+  for (size_t looks = 0; looks < kLooks && !old_.empty(); ++looks) {
+    const uint64_t job = old_.front();
+    old_.pop_front();
+    lock.unlock();
+    const bool stays = has_files(job);
+    lock.lock();
+    if (stays) {
+      old_.push_back(job);
+    } else {
+      accounts_.erase(job);
+      network_.meter().forget(job);
+    }
+  }
 }
 
 }  // namespace prefixsort

@@ -24,6 +24,9 @@ class Accounts {
   // As their owner, before this node restarted.
   Ids ranges_begun_earlier(uint64_t job) const;
   pb::Counts counts(const pb::GetCounts& request);
+  // Drops the accounts of all but the last jobs to end. Those that still have files here may yet be mirrored,
+  // moved or repaired, so their sums stay.
+  void forget_old(const std::function<bool(uint64_t job)>& has_files);
   // Puts the counts that have changed on disk. A failure is only logged, since they are still in memory.
   void save(uint64_t job, std::optional<Counter> only_if_sent = std::nullopt);
   void save_all();
@@ -44,8 +47,10 @@ class Accounts {
     uint64_t sample_bytes = 0;
     std::set<uint64_t> ranges;  // that it has begun to own
     Traffic saved;
+    Traffic carried;  // what the meter has forgotten
   };
   Gauges read_gauges();
+  Traffic traffic_of(uint64_t job, const Account& account);
   pb::Counts read_counts(uint64_t job, const Account& account,
                          const std::function<bool(NodeId)>& lists_sender);
 
@@ -56,6 +61,7 @@ class Accounts {
   std::mutex mutex_;
   std::map<uint64_t, Account> accounts_;
   std::deque<uint64_t> ended_;
+  std::deque<uint64_t> old_;  // ended before those
 };
 
 }  // namespace prefixsort

@@ -16,6 +16,8 @@
 namespace prefixsort {
 namespace {
 
+const int64_t kProcessStartMs = []() noexcept { return steady_ms(); }();
+
 // A thousand TLS handshakes at once swamp etcd, and their retries keep it down. So the keepers turn to it,
 // and of the rest about a dozen at a time.
 bool may_call_etcd(const ClusterFile& cluster, NodeId self) {
@@ -118,19 +120,30 @@ void Membership::send_heartbeat() {
 
   pb::Request request;
   *request.mutable_heartbeat() = take_heartbeat();
-  request.mutable_heartbeat()->set_uptime_ms(static_cast<uint64_t>(steady_ms() - started_ms_));
   request.mutable_heartbeat()->set_oldest_check_age_s(
       static_cast<uint32_t>(node_.store.oldest_check_age_ms() / 1000));
   if (leader == node_.self.node) request.mutable_heartbeat()->set_own_sent_ms(steady_ms());
   // After a cut, TCP's backoff would keep this node silent for up to as long again.
-  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), kSpareLane},
-                     [this, leader, sent_ms = steady_ms()](const Reply& reply) {
-                       if (leader != leader_) return;
-                       answered_ms_ = reply.error ? 0 : sent_ms;
-                       if (!reply.error || reply.error->fault() != Fault::kUnreachable) heard_ms_ = sent_ms;
-                       const std::lock_guard lock(answer_mutex_);
-                       if (!reply.error) heartbeat_answer_ = reply.body;
-                     });
+  const auto call = [=, this](const pb::Request& body, const auto& done) {
+    node_.network.call(leader, body.SerializeAsString(), {{}, silence_limit_ms(nodes), kSpareLane}, done);
+  };
+  const auto take = [this, leader, sent_ms = steady_ms()](const Reply& reply) {
+    if (leader != leader_) return;
+    answered_ms_ = reply.error ? 0 : sent_ms;
+    if (!reply.error || reply.error->fault() != Fault::kUnreachable) heard_ms_ = sent_ms;
+    if (reply.error) return;
+    is_known_ = true;
+    const std::lock_guard lock(answer_mutex_);
+    heartbeat_answer_ = reply.body;
+  };
+  const auto send = [=] {
+    pb::Request dated = request;
+    dated.mutable_heartbeat()->set_uptime_ms(static_cast<uint64_t>(steady_ms() - kProcessStartMs));
+    call(dated, take);
+  };
+  if (is_known_ || leader == node_.self.node) return send();
+  // The leader dates this process by its first heartbeat, so that must not wait for a connection.
+  call(find_leader_request(), [=](const Reply& reply) { reply.error ? take(reply) : send(); });
 }
 
 Ids Membership::long_absent() {

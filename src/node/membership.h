@@ -67,7 +67,7 @@ class Membership {
   std::atomic<NodeId> departed_ = kNoNode;  // the leader that said that it is stopping
   std::atomic<bool> stopping_ = false;
   uint64_t told_news_version_ = 0;
-  const int64_t started_ms_ = steady_ms();
+  std::atomic<bool> is_known_ = false;  // some leader has answered a heartbeat
   int64_t ticked_ms_ = steady_ms();
   int64_t stopped_ms_ = 0;
   std::atomic<uint64_t> told_breaks_ = 0;

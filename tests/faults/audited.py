@@ -75,9 +75,8 @@ class Audit:
                 break
             # A repair may have gone on after the report. No other counter may make up for what it lacks.
             copied = self.client.job("report", job)["json"]["bytes"]["mirror"] - report["bytes"]["mirror"]
-            if job_bytes(report) + copied <= counted:
-                break
             counted = job_bytes(report) + copied
+            expect(counted >= least, f"a later report lacks {least - counted} bytes from before it; {told}")
         broken = max(0, connections - self.usual_connections())
         told = f"{counted} bytes with later repairs; {arrived} arrived and {left} left; {told}"
         self.bed.record.add("audit", told=told, least=least, connections=connections)

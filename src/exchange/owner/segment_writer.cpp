@@ -80,6 +80,7 @@ pb::SegmentMetadata SegmentWriter::finish(pb::SegmentMetadata metadata) {
   order_.finish();
   summary_.finish(metadata);
   if (options_.all_new) metadata.mutable_change()->set_added_keys(metadata.kept().keys());
+  if (base_keys_ > 0) metadata.mutable_change()->set_base_keys(base_keys_);
   if (options_.original != nullptr) {
     if (to_totals(metadata.kept()) != to_totals(options_.original->kept())) {
       fail(Fault::kCorrupt, "a rebuilt range differs from the original");

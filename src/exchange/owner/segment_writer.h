@@ -30,6 +30,7 @@ class SegmentWriter {
     std::shared_ptr<const KeyModel> model = KeyModel::none();
     Codec codec = Codec::kLight;                    // where the model does not help
     bool all_new = false;                           // in a job with a base, its keys count as added
+    uint32_t first_base_position = UINT32_MAX;      // in a merge: the sources from there on are the base
     RecoveryWriter* recovery = nullptr;             // written in the same pass
     const pb::SegmentMetadata* original = nullptr;  // if it is rebuilt: it must come out with the same keys
     LongKeyTurns* turns = nullptr;
@@ -76,6 +77,9 @@ class SegmentWriter {
   [[gnu::always_inline]] void note_source(uint32_t position, bool is_first) {
     is_first ? order_.add_key(position) : order_.add_to_last_key(position);
     if (options_.recovery != nullptr) is_covered_ |= options_.recovery->covers(position);
+    is_in_base_ &= !is_first;
+    if (position >= options_.first_base_position && !std::exchange(is_in_base_, true)) [[unlikely]]
+      ++base_keys_;
   }
   void take_proven(const Entry& entry, BlockIterator& block);
   Padded unpack(Padded head, Padded packed_tail);
@@ -87,6 +91,8 @@ class SegmentWriter {
   RangeSummary summary_;
   std::vector<Unproven> unproven_;
   bool is_covered_ = false;  // the next key
+  bool is_in_base_ = false;  // likewise
+  uint64_t base_keys_ = 0;   // distinct ones
   std::vector<SpillBuffer::Reader> tails_;
   const KeyModel* tails_model_ = nullptr;
   Padded packed_tail_;  // of the next key

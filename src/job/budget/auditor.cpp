@@ -46,6 +46,8 @@ void Auditor::ask(Audit& audit, bool counts) {
   pb::Request request;
   *request.mutable_audit()->mutable_down() = to_id_set(down_);
   request.mutable_audit()->set_counts(counts);
+  // Only the last leader knew how far the attempts got that it stopped.
+  request.mutable_audit()->set_any_owner(!counts && !job_.budget.audited());
   for (NodeId node = 0; node < job_.nodes(); ++node) {
     if (std::ranges::binary_search(down_, node)) continue;
     ++audit.open_calls;
@@ -85,7 +87,9 @@ void Auditor::conclude(Audit& audit) {
   for (const pb::RunningAttempt& attempt : audit.running) {
     const NodeId owner = audit.owners.at(attempt.attempt());
     if (resumed.contains(attempt.attempt())) found_({owner, attempt.attempt(), attempt.range()});
-    if (!job_.budget.knows(attempt.attempt())) job_.call_off(owner, attempt.attempt());
+    if (job_.budget.knows(attempt.attempt())) continue;
+    job_.call_off(owner, attempt.attempt());
+    job_.begun_ranges.insert(attempt.range());
   }
 }
 

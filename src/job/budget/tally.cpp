@@ -93,7 +93,8 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
     kept += to_totals(metadata.kept());
     left_out += to_totals(metadata.change().left_out());
     added_keys += metadata.change().added_keys();
-    if (!metadata.has_parent()) anew_keys += metadata.kept().keys();
+    if (!metadata.has_parent())
+      anew_keys += metadata.kept().keys() - metadata.change().added_keys() - metadata.change().base_keys();
     if (metadata.distinct_keys() > 0) {
       prefixes.add(metadata);
     } else if (range > 0 && range < splitters.size()) {
@@ -127,8 +128,8 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   *summary.mutable_totals() = to_message(read);
   summary.set_removed_lines(summary.removed_lines() + left_out.keys);
   summary.set_removed_bytes(summary.removed_bytes() + left_out.bytes);
-  // A range that was sorted anew does not know which of its keys the base had. In a merge, it had all that
-  // stay, unless -u has dropped some, and then only a bound is known.
+  // Outside a merge, a range that was sorted anew does not know which of its keys the base had. In a merge,
+  // all of the base's stay, unless -u has dropped their repeats.
   if (base.is_input && kept.keys < read.keys) added_keys = std::min(added_keys + anew_keys, input.keys);
   const uint64_t most_stayed = base.totals.keys - left_out.keys;
   report.set_added_keys(std::max(added_keys, kept.keys - std::min(kept.keys, most_stayed)));

@@ -38,6 +38,7 @@ void NodeRegistry::follow(const ClusterFile& cluster) {
 }
 
 void NodeRegistry::set_incarnation(Peer peer) {
+  if (world_.nodes[peer.node].incarnation != peer.incarnation) world_.nodes[peer.node].born_ms = INT64_MAX;
   calls_.set_incarnation(peer);
   world_.nodes[peer.node].incarnation = peer.incarnation;
 }
@@ -56,7 +57,8 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
     lose(peer.node, "it has restarted");
   }
   set_incarnation(peer);
-  world_.nodes[peer.node].born_ms = at_ms - static_cast<int64_t>(heartbeat.uptime_ms());
+  int64_t& born_ms = world_.nodes[peer.node].born_ms;
+  born_ms = std::min(born_ms, at_ms - static_cast<int64_t>(heartbeat.uptime_ms()));
   world_.nodes[peer.node].oldest_check_age_s = heartbeat.oldest_check_age_s();
   liveness_.hear_heartbeat(peer.node, at_ms);
   if (heartbeat.has_own_sent_ms()) liveness_.note_backlog(at_ms - heartbeat.own_sent_ms());

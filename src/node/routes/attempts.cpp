@@ -1,5 +1,7 @@
 // The leader's commands that start, stop and count attempts at ranges.
 
+#include <numeric>
+
 #include "node/node.h"
 #include "node/owner/base_keys.h"
 #include "node/owner/owning.h"
@@ -29,8 +31,13 @@ pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
     return reply;
   }
   slices_.fence(job, down);
+  Ids owners = down;
+  if (request.any_owner()) {
+    owners.resize(context_.cluster.get()->nodes.size());
+    std::iota(owners.begin(), owners.end(), 0);
+  }
   Ids begun;
-  std::ranges::set_union(slices_.ranges_served(job, down), context_.accounts.ranges_begun_earlier(job),
+  std::ranges::set_union(slices_.ranges_served(job, owners), context_.accounts.ranges_begun_earlier(job),
                          std::back_inserter(begun));
   *reply.mutable_ranges_begun() = to_id_set(begun);
   context_.tasks.list_attempts(job, reply);
@@ -65,6 +72,7 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
         if (get.job_over()) end_job(get.job(), get.committed());
         context_.network.drop_stuck_bytes(get.job());
         pb::Counts counts = context_.accounts.counts(get);
+        context_.accounts.forget_old([&](uint64_t old) { return context_.store.has_any(old); });
         counts.set_inventory_version(context_.store.version());
         counts.set_busy(context_.tasks.runs(get.job()));
         return counts;
