@@ -18,18 +18,28 @@ namespace prefixsort {
 namespace {
 
 std::optional<FileState> ask_state(int descriptor, const char* path, int flags) {
-  const DiskCall call(Storage::kInput);
-  const auto to_ns = [](statx_timestamp time) {
-    return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + time.tv_nsec;
+  const auto to_ns = [](timespec time) {
+    return static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + static_cast<uint64_t>(time.tv_nsec);
   };
-  struct statx now{};
-  if (::statx(descriptor, path, flags | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &now) != 0 ||
-      !S_ISREG(now.stx_mode))
-    return std::nullopt;
-  return FileState{now.stx_size, to_ns(now.stx_mtime), to_ns(now.stx_ctime)};
+  struct stat now{};
+  if (!ask_status(descriptor, path, flags, now) || !S_ISREG(now.st_mode)) return std::nullopt;
+  return FileState{static_cast<uint64_t>(now.st_size), to_ns(now.st_mtim), to_ns(now.st_ctim)};
 }
 
 }  // namespace
+
+bool ask_status(int folder, const char* name, int flags, struct stat& status) {
+  const DiskCall call(Storage::kInput);
+  struct statx now{};
+  if (::statx(folder, name, flags | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &now) != 0) return false;
+  status.st_dev = makedev(now.stx_dev_major, now.stx_dev_minor);
+  status.st_ino = now.stx_ino;
+  status.st_mode = now.stx_mode;
+  status.st_size = static_cast<off_t>(now.stx_size);
+  status.st_mtim = {now.stx_mtime.tv_sec, now.stx_mtime.tv_nsec};
+  status.st_ctim = {now.stx_ctime.tv_sec, now.stx_ctime.tv_nsec};
+  return true;
+}
 
 std::optional<FileState> state_of(int descriptor) { return ask_state(descriptor, "", AT_EMPTY_PATH); }
 std::optional<FileState> state_of(const Path& path) { return ask_state(AT_FDCWD, path.c_str(), 0); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -24,6 +26,10 @@ struct FileState {
 // Nothing unless it is a regular file. A network file system asks its server.
 std::optional<FileState> state_of(int descriptor);
 std::optional<FileState> state_of(const Path& path);
+
+// As fstatat(2), but a network file system asks its server. A folder's cached entries then lapse if it has
+// changed.
+bool ask_status(int folder, const char* name, int flags, struct stat& status);
 
 // The most by which a file system may have rounded this time down.
 uint64_t longest_step_ns(uint64_t time_ns);

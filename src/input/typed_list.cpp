@@ -2,24 +2,31 @@
 
 #include <utility>
 
+#include "base/keyed_hash.h"
+#include "input/decoding/foreign_formats.h"
 #include "input/line_reader.h"
+#include "s3/url.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
 
 std::string_view without_editor_marks(std::string_view line) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
   if (line.ends_with('\r')) line.remove_suffix(1);
   return line;
 }
 
-void for_each_typed_line(InputFile list, const std::function<void(std::string_view, uint64_t)>& take) {
+bool for_each_typed_line(InputFile list, const std::function<void(std::string_view, uint64_t)>& take) {
   constexpr uint64_t kWindowBytes = 8 << 20;
   list.fix_state();
+  bool is_checked = true;
+  LineReaderOptions options{.cr_ends_lines = true, .max_window_bytes = kWindowBytes};
+  if (is_s3_url(list.path().native())) {
+    options.secret = KeyedHash::new_secret();
+    options.take_digest = [&](const PieceDigest& read) { is_checked = !read.is_unchecked; };
+  }
   std::optional<InputPiece> piece = InputPiece{std::move(list)};
-  LineReader reader([&] { return std::exchange(piece, std::nullopt); },
-                    {.cr_ends_lines = true, .max_window_bytes = kWindowBytes});
+  LineReader reader([&] { return std::exchange(piece, std::nullopt); }, options);
   std::string buffer(kMaxKeyBytes + 1, '\0');
   uint64_t number = 0;
   bool after_cr = false;
@@ -34,6 +41,7 @@ void for_each_typed_line(InputFile list, const std::function<void(std::string_vi
       if (!line.empty()) take(line, number);
     }
   }
+  return is_checked;
 }
 
 }  // namespace prefixsort

@@ -89,6 +89,17 @@ ListedFile listed_file(std::string path, const struct stat& status) {
           .device = status.st_dev};
 }
 
+uint64_t mount_depth(const ListedFile& folder) {
+  const DiskCall call(Storage::kInput);
+  std::string path = folder.path;
+  auto depth = static_cast<uint64_t>(std::ranges::count(path, '/'));
+  for (struct stat status{}; depth > 1; --depth) {
+    path.resize(path.rfind('/', path.size() - 2) + 1);
+    if (::stat(path.c_str(), &status) != 0 || status.st_dev != folder.device) break;
+  }
+  return depth;
+}
+
 void FileList::append(const ListedFile& file) {
   const Head head{file.bytes,
                   file.modified_ns,

@@ -20,7 +20,7 @@ struct ListedFile {
   uint64_t changed_ns = 0;
   uint64_t inode = 0;
   uint64_t device = 0;
-  uint64_t position = 0;  // in its listing
+  uint64_t position = 0;  // of a file in its listing; for a folder, its `mount_depth` if that is known
   // Only in lists of `--local` files: see file_identity.h.
   uint64_t place = 0;
   uint64_t ends = 0;
@@ -31,6 +31,9 @@ struct ListedFile {
 };
 
 ListedFile listed_file(std::string path, const struct stat& status);
+
+// How many slashes the path of the outermost folder has that is around this one, and on its device.
+uint64_t mount_depth(const ListedFile& folder);
 
 // A list that only grows, and moves to a nameless file once it is long. Reading is thread-safe.
 class FileList {

@@ -13,6 +13,7 @@
 
 #include "base/disk_call.h"
 #include "base/error.h"
+#include "input/file_status.h"
 
 namespace prefixsort {
 namespace {
@@ -43,12 +44,16 @@ bool matches_wildcards(const std::string& step, const char* name) {
 
 class Walker {
  public:
-  Walker(const Roots& roots, const GlobVisitor& visit, const GlobVisitor& visit_folder)
-      : roots_(roots), visit_(visit), visit_folder_(visit_folder) {}
+  Walker(const Roots& roots, const GlobVisitor& visit, const GlobVisitor& visit_folder,
+         const GlobVisitor& visit_parent)
+      : roots_(roots), visit_(visit), visit_folder_(visit_folder), visit_parent_(visit_parent) {}
 
   void walk(std::string path, GlobSteps steps) {
     for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) path += "/" + steps[0];
-    if (steps.empty()) return visit_file(path, AT_FDCWD, path.c_str(), false);
+    if (steps.empty()) {
+      visit_parent_of(path, visit_parent_);
+      return visit_file(path, AT_FDCWD, path.c_str(), false);
+    }
     if (steps[0] == "**") walk(path, steps.subspan(1));
     walk_folder(path, steps);
   }
@@ -63,7 +68,7 @@ class Walker {
     const std::unique_ptr<DIR, int (*)(DIR*)> entries(::opendir(base.c_str()), ::closedir);
     if (!entries && is_absent(errno)) return;
     struct stat status{};
-    if (!entries || ::fstat(::dirfd(entries.get()), &status) != 0) refuse_unreadable(base);
+    if (!entries || !ask_status(::dirfd(entries.get()), "", AT_EMPTY_PATH, status)) refuse_unreadable(base);
     visit_folder_(base, status);
     std::string path = base;
     while (const dirent* entry = next_entry(entries.get(), base)) {
@@ -98,13 +103,13 @@ class Walker {
   void visit_file(const std::string& path, int folder, const char* name, bool folder_is_inside) const {
     const DiskCall call(Storage::kInput);
     struct stat status{};
-    if (::fstatat(folder, name, &status, AT_SYMLINK_NOFOLLOW) != 0) {
+    if (!ask_status(folder, name, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT, status)) {
       if (is_absent(errno)) return;
       refuse_unreadable(path);
     }
     if (!S_ISREG(status.st_mode) || !folder_is_inside) {
       if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) return;
-      if (::fstat(roots_.open(path).descriptor(), &status) != 0) refuse_unreadable(path);
+      if (!ask_status(roots_.open(path).descriptor(), "", AT_EMPTY_PATH, status)) refuse_unreadable(path);
     }
     visit_(path, status);
   }
@@ -112,6 +117,7 @@ class Walker {
   const Roots& roots_;
   const GlobVisitor& visit_;
   const GlobVisitor& visit_folder_;
+  const GlobVisitor& visit_parent_;
 };
 
 // Judges the part before any wildcard first, so that the answer does not depend on what exists outside.
@@ -161,13 +167,20 @@ std::vector<std::string> tidy_pattern(std::vector<std::string> steps) {
   return steps;
 }
 
+void visit_parent_of(const std::string& path, const GlobVisitor& visit) {
+  const std::string parent = path.substr(0, path.rfind('/') + 1);
+  if (struct stat status{}; ask_status(AT_FDCWD, parent.c_str(), 0, status)) visit(parent, status);
+}
+
 void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit,
-                    const GlobVisitor& visit_folder) {
-  if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos || pattern.size() >= PATH_MAX)
+                    const GlobVisitor& visit_folder, const GlobVisitor& visit_parent) {
+  if (pattern.size() > PATH_MAX)
+    fail(Fault::kBadInput, "the pattern '{:.200}' is longer than {} bytes", pattern, PATH_MAX);
+  if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos)
     fail(Fault::kBadInput, "the pattern '{:.200}' is not an absolute path", pattern);
   const std::vector<std::string> steps = tidy_pattern(split_path(pattern));
   check_stem(pattern, steps, roots);
-  Walker(roots, visit, visit_folder).walk("", steps);
+  Walker(roots, visit, visit_folder, visit_parent).walk("", steps);
 }
 
 }  // namespace prefixsort

@@ -28,11 +28,17 @@ std::vector<std::string> tidy_pattern(std::vector<std::string> steps);
 
 using GlobVisitor = std::function<void(const std::string& path, const struct stat& status)>;
 
+inline void visit_nothing(const std::string& /*path*/, const struct stat& /*status*/) {}
+
+// Visits the folder around a file that is about to be looked up by its name, if there is such a folder.
+void visit_parent_of(const std::string& path, const GlobVisitor& visit);
+
 // Visits the regular files that an absolute shell pattern matches, in no order and perhaps repeatedly.
 // `**` spans any number of folders. Unlike glob(3), this holds no list of names and stays in the roots.
-// `visit_folder` gets each folder just before it is read, with a slash at the end of its path.
-void for_each_match(
-    const std::string& pattern, const Roots& roots, const GlobVisitor& visit,
-    const GlobVisitor& visit_folder = [](const std::string&, const struct stat&) {});
+// `visit_folder` gets each folder just before it is read, with a slash at the end of its path. `visit_parent`
+// gets each one in which only a name is looked up.
+void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit,
+                    const GlobVisitor& visit_folder = visit_nothing,
+                    const GlobVisitor& visit_parent = visit_nothing);
 
 }  // namespace prefixsort

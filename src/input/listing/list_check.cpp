@@ -1,9 +1,12 @@
 #include "input/listing/list_check.h"
 
-#include <algorithm>
+#include <fcntl.h>
 
-#include "base/disk_call.h"
+#include <algorithm>
+#include <set>
+
 #include "input/file_status.h"
+#include "input/listing/path_list.h"
 #include "s3/client.h"
 
 namespace prefixsort {
@@ -20,27 +23,47 @@ bool is_older(const ListedFile& one, const ListedFile& other) {
   return one.modified_ns < other.modified_ns && one.changed_ns < other.changed_ns;
 }
 
+// And not a copy each.
+bool is_same(const ListedFile& one, const ListedFile& other) {
+  return one.inode == other.inode && one.changed_ns == other.changed_ns;
+}
+
 std::optional<ListedFile> look_up(const std::string& path) {
   if (is_s3_url(path)) {
     const std::optional<S3Object> object = find_object(S3Url::parse(path));
     if (!object) return std::nullopt;
     return ListedFile{.path = path, .bytes = object->bytes, .etag = object->etag};
   }
-  const DiskCall call(Storage::kInput);
-  // The first call makes a network file system ask its server.
-  const bool is_of_its_kind = state_of(path).has_value() != path.ends_with('/');
   struct stat status{};
-  if (!is_of_its_kind || ::stat(path.c_str(), &status) != 0) return std::nullopt;
+  if (!ask_status(AT_FDCWD, path.c_str(), 0, status) || S_ISREG(status.st_mode) == path.ends_with('/'))
+    return std::nullopt;
   return listed_file(path, status);
+}
+
+bool has_older_path_list(const Listing& list) {
+  for (FileList::Reader folders = list.folders(); folders.next();) {
+    const ListedFile& listed = folders.file();
+    if (!listed.path.starts_with(kPathListMark)) continue;
+    const std::optional<ListedFile> own = look_up(listed.path.substr(1, listed.path.size() - 2));
+    if (own && is_older(listed, *own)) return true;
+  }
+  return false;
 }
 
 class Checker {
  public:
   Checker(const Listing& list, const Listing& view, bool is_view_older)
       : has_path_list_(view.has_path_list()),
+        has_newer_path_list_(has_path_list_ && has_older_path_list(list)),
         is_view_older_(is_view_older),
         folders_(list.folders()),
-        has_folder_(folders_.next()) {}
+        has_folder_(folders_.next()) {
+    list.join(view, [this](const ListedFile* listed, const ListedFile* seen) {
+      if (listed == nullptr || seen == nullptr) return;
+      has_common_file_ |= is_alike(*listed, *seen);
+      if (is_same(*listed, *seen)) same_devices_.emplace(listed->device, seen->device);
+    });
+  }
 
   // In order of path.
   void compare(const ListedFile* listed, const ListedFile* seen) {
@@ -56,7 +79,7 @@ class Checker {
     } else if (listed != nullptr && own && is_alike(*listed, *own) && (is_input_here || is_view_older_)) {
       has_arrivals_ |= !is_input_here;
       note_common(*listed, *own);
-    } else if (is_s3_url(path)) {
+    } else if (is_s3_url(path) || has_newer_path_list_) {
       note(kObjects, path);
     } else if (listed != nullptr && own && own->inode == listed->inode && is_older(*own, *listed)) {
       note(kIsBehind, path);
@@ -80,9 +103,8 @@ class Checker {
     ListedFile listed;
     // Both sides have a file in it. A bare mount point has the path of what belongs there, and any time.
     bool has_common_file = false;
-    bool has_same_file = false;  // and not a copy each
-    std::string unlisted;        // a file that this machine has, and the list lacks
-    std::string absent;          // a listed one that this machine lacks
+    std::string unlisted;  // a file that this machine has, and the list lacks
+    std::string absent;    // a listed one that this machine lacks
   };
 
   void note(ListCheck::Verdict verdict, const std::string& file) {
@@ -91,11 +113,10 @@ class Checker {
   }
 
   void note_common(const ListedFile& listed, const ListedFile& own) {
-    for (Folder& folder : open_) {
-      if (folder.listed.path.empty() || folder.listed.device != listed.device) continue;
-      folder.has_common_file = true;
-      folder.has_same_file |= own.inode == listed.inode && own.changed_ns == listed.changed_ns;
-    }
+    check_.has_copies |= own.changed_ns != listed.changed_ns;
+    if (is_same(listed, own)) same_devices_.emplace(listed.device, own.device);
+    for (Folder& folder : open_)
+      folder.has_common_file |= !folder.listed.path.empty() && folder.listed.device == listed.device;
   }
 
   void enter_folders_of(const std::string& path) {
@@ -111,19 +132,30 @@ class Checker {
     if (folder.unlisted.empty() && folder.absent.empty()) return;
     const std::optional<ListedFile> own = look_up(folder.listed.path);
     // Of two copies of a folder, the unfinished one has the later times.
-    const bool is_same = own && folder.has_same_file && own->inode == folder.listed.inode;
-    note(is_same && is_older(*own, folder.listed) ? kIsBehind : kObjects, folder.unlisted);
+    const bool is_one = own && own->inode == folder.listed.inode &&
+                        same_devices_.contains({folder.listed.device, own->device});
+    // No folder's times tell what a list of paths should have.
+    const bool is_stale = is_one && !has_path_list_ && is_older(*own, folder.listed);
+    // A file server needs no mount, but it has the inode that its clients see.
+    const bool lacks_mount = own && own->inode != folder.listed.inode && !has_common_file_ &&
+                             mount_depth(*own) < folder.listed.position;
+    note(is_stale || lacks_mount ? kIsBehind : kObjects, folder.unlisted);
     if (folder.absent.empty()) return;
     // A folder that is no mount point may have been emptied, or deleted from the one around it.
     Folder& outer = open_.back();
     const bool is_part = !outer.listed.path.empty() && outer.listed.device == folder.listed.device;
     if (is_part && !own) outer.absent = folder.absent;
-    const bool is_deleted = own && (folder.has_common_file || is_part) && is_older(folder.listed, *own);
+    const bool is_deleted =
+        own && (folder.has_common_file || is_part || is_one) && is_older(folder.listed, *own);
     note(is_deleted ? kObjects : kIsBehind, folder.absent);
   }
 
   const bool has_path_list_;
+  const bool has_newer_path_list_;
   const bool is_view_older_;
+  std::set<std::pair<uint64_t, uint64_t>>
+      same_devices_;  // the lister's and this machine's, of one file system
+  bool has_common_file_ = false;
   bool has_leavers_ = false;
   bool has_arrivals_ = false;
   FileList::Reader folders_;

@@ -8,11 +8,13 @@ namespace prefixsort {
 struct ListCheck {
   enum class Verdict : uint8_t {
     kAgrees,    // it sees every listed file, and has seen no other that is still there
-    kIsBehind,  // it cannot find a listed file, or it has another and is proved to be out of date
+    kIsBehind,  // it cannot find a listed file, or it has another and is proved to be out of date or to lack
+                // the mount
     kObjects,   // the list may lack a file, or is proved to be out of date
   };
   Verdict verdict = Verdict::kAgrees;
-  std::string file;  // on which they differ
+  std::string file;         // on which they differ
+  bool has_copies = false;  // a listed file has another time of change here
 };
 
 // `view` is what this machine has listed, before the list was made, so a file that has arrived since is in

@@ -16,7 +16,9 @@ class ListCheckTest : public InputTest {
   }
 
   // As a machine lists it that lacks one file, and whose folders are so much newer.
-  Listing list_elsewhere(const std::string& lacking, int64_t newer_ns) const {
+  Listing list_elsewhere(
+      const std::string& lacking, int64_t newer_ns,
+      const std::function<void(ListedFile&)>& alter_folder = [](ListedFile&) {}) const {
     const Listing own = walk();
     FileList stored(folder_);
     for (FileList::Reader all(own.stored(), 0, own.stored().end()); all.next();) {
@@ -24,6 +26,7 @@ class ListCheckTest : public InputTest {
       if (entry.path.ends_with('/')) {
         entry.modified_ns += newer_ns;
         entry.changed_ns += newer_ns;
+        alter_folder(entry);
       }
       if (entry.path != folder_ / lacking) stored.append(entry);
     }
@@ -52,7 +55,14 @@ TEST_F(ListCheckTest, OnlyANewerFolderExcusesAListThatLacksAFile) {
 }
 
 TEST_F(ListCheckTest, ABareMountPointProvesNothingHoweverNew) {
-  EXPECT_EQ(check_here(list_elsewhere("two/c", 1'000'000), walk()).verdict, kObjects);
+  for (const auto field : {&ListedFile::device, &ListedFile::inode}) {
+    const auto unmount = [&](ListedFile& folder) { folder.*field += folder.path.ends_with("/two/") ? 1 : 0; };
+    EXPECT_EQ(check_here(list_elsewhere("two/c", 1'000'000, unmount), walk()).verdict, kObjects);
+  }
+}
+
+TEST_F(ListCheckTest, FilesElsewhereOnItsDeviceVouchForAnEmptiedFolder) {
+  EXPECT_EQ(check_here(list_elsewhere("two/c", 1'000'000), walk()).verdict, kIsBehind);
 }
 
 TEST_F(ListCheckTest, AMachineThatLacksAListedFileObjectsOnlyWithANewerFolder) {

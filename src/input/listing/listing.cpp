@@ -64,16 +64,14 @@ struct Listing::State {
   uint64_t object_looks = 0;
   uint64_t newest_change_ns = 0;
   bool has_path_list = false;
+  uint64_t unchecked_lists = 0;
   std::string unmatched;
 
   uint64_t weight() const { return bytes + files * kWeightPerFile; }
 
   void append(const ListedFile& file) {
     list.append(file);
-    if (file.path.ends_with('/')) {
-      folder_times += checksum(file.path, file.changed_ns);
-      return;
-    }
+    if (file.path.ends_with('/')) return;
     if (files % kFilesPerMark == 0) marks.push_back({weight(), files_end});
     files_end = list.end();
     if (!is_s3_url(file.path)) changes += checksum(file.path, file.changed_ns);
@@ -167,8 +165,13 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
   state->roots.keep_secret(secrets);
   FileSorter sorter(scratch);
   FileSort folders(scratch, FileSort::by_path);
-  const auto add_folder = [&](const std::string& path, const struct stat& status) {
+  const auto add_parent = [&](const std::string& path, const struct stat& status) {
     folders.add(listed_file(path, status));
+  };
+  const auto add_folder = [&](const std::string& path, const struct stat& status) {
+    ListedFile folder = listed_file(path, status);
+    state->folder_times += checksum(path, folder.changed_ns);
+    folders.add(std::move(folder));
   };
   for (const std::string& pattern : patterns) {
     bool matched = false;
@@ -181,11 +184,12 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
       sorter.add({.path = object.url.text(), .bytes = object.bytes, .etag = object.etag});
     };
     if (pattern.starts_with(kPathListMark))
-      for_each_listed(pattern.substr(1), state->roots, add_file, add_object);
+      state->unchecked_lists +=
+          for_each_listed(pattern.substr(1), state->roots, add_file, add_object, add_parent) ? 0 : 1;
     else if (is_s3_url(pattern))
       state->object_looks += for_each_object(pattern, state->roots, add_object);
     else
-      for_each_match(pattern, state->roots, add_file, add_folder);
+      for_each_match(pattern, state->roots, add_file, add_folder, add_parent);
     state->has_path_list |= pattern.starts_with(kPathListMark);
     if (!matched) state->unmatched = pattern;
   }
@@ -195,7 +199,14 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
     numbered.position = state->files;
     state->append(numbered);
   });
-  folders.finish([&](const ListedFile& folder) { state->append(folder); });
+  ListedFile last;
+  folders.finish([&](const ListedFile& folder) {
+    if (folder.path == last.path) return;
+    const uint64_t depth = folder.device == last.device ? last.position : mount_depth(folder);
+    last = folder;
+    last.position = depth;
+    state->append(last);
+  });
   state->seen_us = steady_us();
   state_ = std::move(state);
 }
@@ -215,6 +226,7 @@ uint64_t Listing::changes() const { return state_->changes; }
 uint64_t Listing::folder_times() const { return state_->folder_times; }
 bool Listing::is_one_look() const { return state_->folder_times == 0 && state_->object_looks <= 1; }
 bool Listing::has_path_list() const { return state_->has_path_list; }
+uint64_t Listing::unchecked_lists() const { return state_->unchecked_lists; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
 

@@ -22,7 +22,7 @@ struct ListedPiece {
 using ListedPieces = std::function<std::optional<ListedPiece>()>;
 
 // The regular files and S3 objects that some patterns have matched under the input roots, by path, and the
-// folders that were read for that. Copies are cheap.
+// folders that were looked in for that. Copies are cheap.
 class Listing {
  public:
   // Patterns are absolute paths, URLs, or lists (see path_list.h). A match that is unreadable or leads
@@ -43,6 +43,7 @@ class Listing {
   bool is_one_look() const;       // so nothing can have moved past it
   // Whether its walk has read a list of paths.
   bool has_path_list() const;
+  uint64_t unchecked_lists() const;  // of those, the objects that had no checksum
   uint64_t newest_change_ns() const;
   std::string describe() const;          // the first few names, and how many more
   const std::string& unmatched() const;  // a pattern that matches no file, or nothing

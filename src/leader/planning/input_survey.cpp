@@ -23,6 +23,7 @@ pb::FileListing carried_over(pb::FileListing earlier, const pb::FileListing& now
     fail(Fault::kBadInput, "an earlier release began it on other files than there are now; submit again");
   *earlier.mutable_holders() = now.holders();
   earlier.set_even_shares(true);
+  earlier.clear_megabytes();  // it had no stages
   return earlier;
 }
 

@@ -40,10 +40,22 @@ std::optional<pb::ListedInput> SharedSurvey::advance() {
 void SharedSurvey::choose_witnesses() {
   for (NodeId turn = 0; turn < job_.nodes(); ++turn) {
     const auto node = static_cast<NodeId>((job_.leader + turn) % job_.nodes());
-    if (!job_.world.keeps(node)) continue;
+    if (!may_object(node)) continue;
     Witness& witness = witnesses_[job_.world.machine(node)];
-    if (!witness.asked_ms && !job_.world.keeps(witness.node)) witness.node = node;
+    const bool is_better =
+        !may_object(witness.node) || (job_.world.keeps(node) && !job_.world.keeps(witness.node));
+    if (!witness.asked_ms && is_better) witness.node = node;
+    witness.counts |= job_.world.keeps(node);
   }
+}
+
+bool SharedSurvey::may_object(NodeId node) const {
+  const std::vector<NodeConfig>& nodes = job_.context.host.cluster->nodes;
+  return job_.world.up(node) && (node >= nodes.size() || !nodes[node].retired);
+}
+
+ptrdiff_t SharedSurvey::count_machines() const {
+  return std::ranges::count_if(witnesses_ | std::views::values, &Witness::counts);
 }
 
 // What hangs on a node may be another job's mount, so each call gets a moment.
@@ -55,7 +67,7 @@ bool SharedSurvey::is_awaited(const Witness& witness) const {
 }
 
 bool SharedSurvey::can_ask(const Witness& witness) const {
-  return !witness.asked_ms && !witness.has_failed && job_.world.keeps(witness.node);
+  return !witness.asked_ms && !witness.has_failed && may_object(witness.node);
 }
 
 void SharedSurvey::start_round() {
@@ -66,7 +78,8 @@ void SharedSurvey::start_round() {
   };
   for (Witness& witness : witnesses_ | std::views::values) {
     witness.has_failed = false;
-    if (can_ask(witness) && (lister_ == nullptr || rank(witness) < rank(*lister_))) lister_ = &witness;
+    if (!can_ask(witness) || !job_.world.keeps(witness.node)) continue;
+    if (lister_ == nullptr || rank(witness) < rank(*lister_)) lister_ = &witness;
   }
   if (lister_ == nullptr) return;
   for (Witness& witness : witnesses_ | std::views::values) witness.verdict.reset();
@@ -108,15 +121,16 @@ void SharedSurvey::take(Witness& witness, const pb::ListInput& asked, unsigned r
     witness.error = reply.error->fault() == Fault::kUnreachable ? "" : reply.error->what();
     return;
   }
-  note_time(witness, took_ms);
+  if (witness.counts) note_time(witness, took_ms);
   auto listed = parse<pb::ListedInput>(reply.body);
+  witness.changes = listed.listing().changes();
   if (asked.has_check()) {
     if (round == round_) witness.verdict = listed.verdict();
     witness.differs_on = listed.differs_on();
     witness.has_objected = listed.verdict() == pb::ListedInput::OBJECTS;
     return;
   }
-  views_ += witness.fingerprint ? 0 : 1;
+  views_ += witness.fingerprint || !witness.counts ? 0 : 1;
   witness.fingerprint = listed.listing().fingerprint();
   witness.error.clear();
   if (!listed.unmatched().empty())
@@ -132,16 +146,16 @@ void SharedSurvey::note_time(Witness& witness, int64_t took_ms) {
   std::vector<int64_t> times;
   for (const Witness& one : witnesses_ | std::views::values)
     if (one.longest_ms) times.push_back(*one.longest_ms);
-  const auto usual = times.begin() + std::min(std::ssize(witnesses_) / 2, std::ssize(times) - 1);
+  const auto usual = times.begin() + std::min(count_machines() / 2, std::ssize(times) - 1);
   std::ranges::nth_element(times, usual);
   usual_ms_ = *usual;
 }
 
 // Fewer may be at fault themselves, as with a broken mount or a stale key.
 void SharedSurvey::check_errors() {
-  const auto has_error = [](const Witness& one) { return !one.error.empty(); };
+  const auto has_error = [](const Witness& one) { return one.counts && !one.error.empty(); };
   auto failed = witnesses_ | std::views::values | std::views::filter(has_error);
-  if (2 * std::ranges::distance(failed) >= std::ssize(witnesses_))
+  if (2 * std::ranges::distance(failed) >= count_machines())
     throw Error(Fault::kBadInput, failed.front().error);
 }
 
@@ -150,18 +164,20 @@ std::optional<pb::ListedInput> SharedSurvey::judge() {
   std::vector<NodeId> agreed;
   std::set<NodeId> hung;
   size_t others = 0;
+  bool has_copies = false;
   const Witness* differing = nullptr;
   const Witness* unheard = nullptr;
   for (Witness& one : witnesses_ | std::views::values) {
     // An objection stands until its machine takes it back.
     if (!one.verdict && one.has_objected) one.verdict = pb::ListedInput::OBJECTS;
     if (one.verdict == pb::ListedInput::AGREES) {
-      agreed.push_back(one.node);
+      if (one.counts) agreed.push_back(one.node);
+      has_copies |= one.counts && one.changes != list_->listing().changes();
     } else if (one.verdict) {
-      ++others;
+      others += one.counts ? 1 : 0;
       if (differing == nullptr || one.verdict > differing->verdict) differing = &one;
-    } else if (job_.world.keeps(one.node)) {
-      ++others;
+    } else if (may_object(one.node)) {
+      others += job_.world.keeps(one.node) ? 1 : 0;
       if (one.asked_ms)
         hung.insert(one.node);
       else if (one.error.empty() || !one.has_failed)
@@ -183,12 +199,13 @@ std::optional<pb::ListedInput> SharedSurvey::judge() {
   }
   if (!list_) return std::nullopt;
   pb::FileListing& listing = *list_->mutable_listing();
+  listing.set_has_no_copies(!has_copies);
   for (const NodeId node : agreed) {
     if (node != listing.node() && listing.holders_size() < kMostHolders) listing.add_holders(node);
   }
   for (const Witness& one : witnesses_ | std::views::values) {
     const bool is_behind = one.verdict == pb::ListedInput::IS_BEHIND;
-    if (is_behind || hung.contains(one.node)) job_.failed_readers.pass_over(one.node);
+    if (one.counts && (is_behind || hung.contains(one.node))) job_.failed_readers.pass_over(one.node);
     if (is_behind) {
       job_.context.host.log("stale_view", "{} is behind {} on {}; check its mounts and caches", name(&one),
                             name(lister_), one.differs_on);

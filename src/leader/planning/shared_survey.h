@@ -10,7 +10,8 @@ namespace prefixsort {
 //
 // In a *round*, one of them makes a list, and those that have seen other files check it, as in
 // input/listing/list_check.h. It is proved if none objects, and it has the agreement of two machines, and of
-// more than are passed over. Otherwise a machine that differs makes the next round's list.
+// more than are passed over. Otherwise a machine that differs makes the next round's list. One that stores
+// no data, such as a drained one, may object too, but is in no count.
 class SharedSurvey {
  public:
   SharedSurvey(RunningJob& job, pb::ListInput request);
@@ -22,12 +23,14 @@ class SharedSurvey {
   // Stands for one machine.
   struct Witness {
     NodeId node = kNoNode;
+    bool counts = false;
     std::optional<int64_t> asked_ms;    // while its call is open
     std::optional<int64_t> longest_ms;  // of the calls that it has answered
     unsigned calls = 0;
     unsigned lists = 0;                               // that it was asked to make
     std::optional<uint64_t> fingerprint;              // of its own walk
     std::optional<pb::ListedInput::Verdict> verdict;  // on this round's list
+    uint64_t changes = 0;  // as in a listing, of the files as it has last seen them
     std::string differs_on;
     bool has_objected = false;  // in its latest check, so it cannot be passed over
     std::string error;          // why it cannot make a list
@@ -35,7 +38,9 @@ class SharedSurvey {
   };
 
   void choose_witnesses();
-  bool is_usable(NodeId node) const { return job_.world.keeps(node) && job_.world.nodes[node].can_list(); }
+  bool may_object(NodeId node) const;
+  ptrdiff_t count_machines() const;
+  bool is_usable(NodeId node) const { return job_.world.up(node) && job_.world.nodes[node].can_list(); }
   bool is_awaited(const Witness& witness) const;
   bool can_ask(const Witness& witness) const;
   void start_round();

@@ -33,7 +33,7 @@ Listing JobLists::walk(const Patterns& patterns) const {
 }
 
 uint64_t JobLists::copied_by_ns(const pb::FileListing& fixed) const {
-  return local_ || fixed.node() == node_.self.node ? 0 : fixed.listed_ns();
+  return local_ || fixed.has_no_copies() || fixed.node() == node_.self.node ? 0 : fixed.listed_ns();
 }
 
 bool JobLists::is_as_fixed(const Listing& files, const pb::FileListing& fixed) const {

@@ -49,6 +49,7 @@ pb::ListedInput summarize(const Listing& files) {
   pb::ListedInput listed;
   listed.set_unmatched(files.unmatched());
   listed.mutable_listing()->set_fingerprint(files.fingerprint());
+  listed.mutable_listing()->set_changes(files.changes());
   return listed;
 }
 
@@ -73,6 +74,7 @@ class Lister {
     const ListCheck check = check_list(*list, view ? *view : take_view(), [this] { return take_view(); });
     pb::ListedInput checked;
     checked.set_verdict(static_cast<pb::ListedInput::Verdict>(check.verdict));
+    if (!check.has_copies) checked.mutable_listing()->set_changes(request_.check().changes());
     checked.set_differs_on(shortened(check.file));
     return checked;
   }
@@ -120,7 +122,7 @@ class Lister {
     listing.add_holders(node_.self.node);
     listing.set_files(files.files());
     listing.set_megabytes(files.bytes() >> 20);
-    listing.set_changes(files.changes());
+    listing.set_unchecked_lists(files.unchecked_lists());
     listing.set_names(shortened(files.describe()));
     listing.set_listed_ns(unix_ns());
     if (request_.local()) {

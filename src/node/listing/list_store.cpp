@@ -18,15 +18,16 @@ Path ListStore::folder_of(uint64_t job) const { return folder_ / fmt::format("{:
 
 void ListStore::write(uint64_t job, NodeId node, const FileList& list) {
   try {
-    std::filesystem::create_directory(folder_);
-    std::filesystem::create_directory(folder_of(job));
+    for (const Path& folder : {folder_, folder_of(job)}) {
+      if (std::filesystem::create_directory(folder)) sync_folder(folder.parent_path());
+    }
     const Draft draft(folder_of(job) / fmt::format("draft-{:x}", random_id()));
     const File file = File::create(draft.path());
     for (uint64_t at = 0; at < list.end(); at += kPageBytes)
       file.write_at(at, list.read_bytes(at, kPageBytes));
-    const Path path = folder_of(job) / std::to_string(node);
-    try_to_delete(path);  // ext4 flushes a file that is renamed over another
-    std::filesystem::rename(draft.path(), path);
+    file.sync();
+    std::filesystem::rename(draft.path(), folder_of(job) / std::to_string(node));
+    sync_folder(folder_of(job));
   } catch (const std::runtime_error& error) {
     log("list_not_stored", "{}", error.what());
   }

@@ -18,6 +18,7 @@ void note_object_shares(const Listing& files, const pb::SortSplits& command, con
   JoinedDigests digests;
   digests.add(read);
   const Shares split(command);
+  if (std::ranges::count(split.numbers, 0U) > 0) unchecked += command.listing().unchecked_lists();
   const ListedPieces pieces = files.pieces(split.numbers, split.count);
   while (const std::optional<ListedPiece> piece = pieces()) {
     const ListedFile& file = piece->file;

@@ -13,7 +13,7 @@ from cases.rig.disks import Mount
 from cases.rig.inputs import write
 from cases.rig.local import LocalCluster
 
-FSTAT = {"x86_64": (5, 262), "aarch64": (79, 80)}
+FSTAT = {"x86_64": (5, 262, 332), "aarch64": (79, 80, 291)}  # fstat, fstatat and statx
 
 
 def stuck_calls(pid):
