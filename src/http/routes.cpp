@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "catalog/config/tokens.h"
 #include "client/tables.h"
+#include "http/cdx/cdx_routes.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
 #include "http/status_page.h"
@@ -153,8 +154,10 @@ std::vector<Route> routes_with(std::vector<Route> more) {
 
 void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& connection,
                    const std::function<void()>& on_authorized) {
+  std::string_view target_text;
   try {
     const RequestHead& request = connection.read_head();
+    target_text = request.target;
     const Target target(request.target);
     if (request.is_read() && serve_status_page(connection, target)) return;
     if (request.is_read() && target.match("/healthz")) return serve_health(gateway, connection);
@@ -174,7 +177,7 @@ void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConne
     throw;
   } catch (const std::exception& error) {
     if (connection.has_responded()) return log("http_stream_broken", "{}", error.what());
-    refuse(connection, {status_of(error)}, error.what());
+    refuse(connection, {status_of(error, target_text)}, error.what());
   }
 }
 

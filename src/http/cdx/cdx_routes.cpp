@@ -246,13 +246,9 @@ bool has_lines(const ApiCall& call, const std::string& prefix, ReadResponse& res
   return TableSet::Cursor(tables, bounds).next();
 }
 
-void search(const ApiCall& call) try {
+void search(const ApiCall& call) {
   serve_read(call, ReadKind::kLookup,
              [&](ReadResponse& response) { read_captures(call, call.target, {}, response); });
-} catch (const Error& error) {
-  const unsigned status = status_of(error, call.connection.request().target);
-  if (status == status_of(error)) throw;
-  throw HttpError(status, error.what());
 }
 
 }  // namespace
