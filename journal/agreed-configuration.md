@@ -97,6 +97,22 @@ In `old-keepers-outvote-new` such a command is cut short, each side confirms a n
 | Only finishing an accepted bundle needs the new keepers too | Old keepers that have only accepted it would go on renewing each other's leases on ended tokens |
 | **The bundle names the former keepers, and the next revision needs most of both** | Raft's joint consensus. The command makes that revision at once, and only where majorities can miss each other |
 
+## Which keepers are enough
+
+Release 0.8.0 confirmed a change with a plain majority of the file's keepers, or with any keeper if a leader could be found. A healed cut, a rebuilt host and added hosts each brought back a revoked token.
+Now those that answer must be all of the keepers, or enough to elect a leader of the catalogue (`src/cluster/config_quorum.h`). That rule allows for one old or empty disk, does not count a host that was never filled, and knows who is left after `recover`.
+Fewer than most of the file's keepers also need a leader, as before. `recover` applies the same rule with the named nodes given up.
+
+These options were weighed by argument, not built:
+
+| Option | Verdict |
+|---|---|
+| Majorities that share two keepers | Three machines could revoke nothing with one down |
+| A keeper counts once it has had a lease | A rebuilt keeper and a stale one give each other one |
+| A node refuses a bundle that does not descend from its own | It leaves two camps that only an operator can join, and a node can be further behind than the list of ancestors goes |
+
+A plain majority still does for a cluster that has no catalogue yet, and for nodes that wait at new addresses, since those do not serve it.
+
 ## What is left
 
 An `add` without a quorum is run by the nodes that answer, and gives way to any agreed change.

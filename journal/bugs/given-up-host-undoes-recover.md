@@ -6,7 +6,7 @@
 
 **Fix.** Once the cluster has a leader again, `cluster recover` confirms them with a revision 1,000 higher, above those that the lost keepers may have.
 
-**Left.** A host that returns before `recover` ends still prevails.
+**Later.** A host that returned before `recover` ended still prevailed, so [that step now comes first](host-back-during-recover-undoes-it.md).
 
 **Tests.** `tests/cases/operator/given_up_host_undoes_recover.py`.
 

@@ -332,7 +332,11 @@ std::string Catalog::serve_peer(std::string_view request) {
   if (message.poll().has_recall())
     return state_->read_lease->recall(to_stamp(message.poll().recall()), boot_ms()).SerializeAsString();
   if (Keeper& own = *state_->keeper; message.poll().has_reader()) {
-    if (message.founding() != own.founding()) return {};
+    // No leader tells a keeper that has been replaced of later writes.
+    const Options& options = state_->shared->options;
+    if (message.founding() != own.founding() ||
+        std::ranges::count(options.cluster()->keepers, options.self) == 0)
+      return {};
     const auto& opened = message.poll().opened();
     return own.grants()
         .serve(message.poll().reader(), own.watch().state(boot_ms()), boot_ms(),

@@ -18,15 +18,24 @@
 namespace prefixsort {
 namespace {
 
-// Says who lacks the change, and returns the file.
+// A member that has survived waits a while before it abandons its disk.
+constexpr int64_t kNewEtcdMs = 120'000;
+
+std::string describe_refusals(const Edited& edited) {
+  return fmt::format(
+      "the cluster is at revision {}, but {} nodes refuse that ({}): mend that and run `prefixsort cluster "
+      "sync`, or copy {} to their hosts",
+      edited.cluster.revision, edited.refusals.size(), edited.refusals.at(0),
+      edited.cluster.path.parent_path().string());
+}
+
+// Says who lacks the change, and returns the file. A node that cannot store it runs it all the same.
 ClusterFile report(const Edited& edited) {
   const std::string folder = edited.cluster.path.parent_path().string();
-  if (!edited.refusals.empty())
-    fail(
-        Fault::kFailed,
-        "the cluster is at revision {}, but {} nodes refuse that ({}): mend that and run `prefixsort cluster "
-        "sync`, or copy {} to their hosts",
-        edited.cluster.revision, edited.refusals.size(), edited.refusals[0], folder);
+  if (edited.refusals.size() > edited.full_disks) fail(Fault::kFailed, "{}", describe_refusals(edited));
+  for (const std::string& refusal : edited.refusals)
+    tell("A node runs the change, but cannot store it ({}). Mend that, and run `prefixsort cluster sync`.",
+         refusal);
   if (edited.cluster.local || edited.absent.empty()) return edited.cluster;
   if (edited.absent.size() == edited.cluster.nodes.size()) {
     tell(
@@ -74,21 +83,21 @@ void tell_of_drained(const ClusterFile& before, const ClusterFile& cluster) {
           node.name);
 }
 
-// Without etcd there is no leader, which every other change needs.
+void start_new_etcd(const ClusterFile& before, const ClusterFile& cluster) {
+  tell("etcd has no quorum, so it starts anew on running machines.");
+  tell_of_drained(before, cluster);
+  start_moved_members(before, cluster);
+}
+
+// Without etcd there is no leader, which the rest of `replace` needs.
 void refound_etcd_without(const Path& path, const NodeSet& lost) {
   const ClusterFile before = pull_config(path);
   ClusterFile moved = before;
   if (!move_lost_members(moved, lost)) return;
-  const ClusterFile cluster = report(edit_cluster(
-      path,
-      [&](ClusterFile& file, Secrets&) {
-        if (file.etcd != before.etcd || !move_lost_members(file, lost))
-          fail(Fault::kFailed, "etcd has just changed: run this again");
-      },
-      Consent::kOfThoseThatAnswer));
-  tell("etcd has no quorum, so it starts anew on running machines.");
-  tell_of_drained(before, cluster);
-  start_moved_members(before, cluster);
+  start_new_etcd(before, report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
+                   if (file.etcd != before.etcd || !move_lost_members(file, lost))
+                     fail(Fault::kFailed, "etcd has just changed: run this again");
+                 })));
 }
 
 void recover(const Path& path, const std::vector<std::string>& names, bool accepts_loss) {
@@ -97,15 +106,17 @@ void recover(const Path& path, const std::vector<std::string>& names, bool accep
   for (const std::string& name : names) lost.insert(cluster.find_node(name));
   require_absent(cluster, lost);
   if (!accepts_loss) require_no_doubt(cluster, lost);
-  refound_etcd_without(path, lost);
-  const ClusterFile now = ClusterFile::load(path);
+  // This comes first, so that once the cluster serves, no host that returns can bring back its own file.
+  const ClusterFile now = report(
+      edit_cluster_without(path, lost, [&](ClusterFile& file, Secrets&) { move_lost_members(file, lost); }));
+  const bool has_new_etcd = now.etcd != cluster.etcd;
+  if (has_new_etcd) start_new_etcd(cluster, now);
   ClusterClient client(now);
-  recover_without(client, lost, accepts_loss);
+  recover_without(client, lost, accepts_loss, has_new_etcd ? kNewEtcdMs : kClientPatienceMs);
   // A member that came back with later entries could win etcd's election, and the others could not follow it.
   for (const NodeId node : lost)
     if (const std::optional<size_t> member = now.find_member(now.nodes[node].machine))
       EtcdSetup(now, *member).expel();
-  confirm_config(path);
   const pb::TableList list = list_tables(client);
   tell("The cluster serves without {}. {}", fmt::join(names, ", "),
        list.tables().empty() ? "It has no tables." : "Its tables are at these commits:");
@@ -113,7 +124,8 @@ void recover(const Path& path, const std::vector<std::string>& names, bool accep
     tell("  {}: version {}, by job {}, at {}", table.name(), table.version(), job_name(table.job()),
          format_time(table.committed_unix_ms()));
   tell(
-      "Any later commit, removal or takedown is lost, even if it was confirmed: check your records, "
+      "Any later commit, append, removal, takedown or change of tokens is lost, even if it was confirmed: "
+      "check your records, "
       "and repeat it.");
 }
 
@@ -247,6 +259,7 @@ void define_sync(CLI::App& parent) {
   command->callback([key, load_cluster = add_cluster_option(*command)] {
     const ClusterFile cluster = load_cluster();
     const Synced synced = sync_cluster(cluster.path, *key);
+    if (!synced.edited.refusals.empty()) fail(Fault::kFailed, "{}", describe_refusals(synced.edited));
     const uint64_t revision = report(synced.edited).revision;
     if (synced.has_sent)
       tell("Sent revision {}.", revision);

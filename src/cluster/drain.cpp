@@ -13,6 +13,7 @@
 #include "client/status.h"
 #include "client/tables.h"
 #include "cluster/call_nodes.h"
+#include "cluster/edit.h"
 #include "protocol/disk_refusal.h"
 #include "protocol/ids.h"
 #include "protocol/timing.h"
@@ -69,6 +70,10 @@ pb::NodeStatus fetch_node_status(ClusterClient& client, NodeId node) {
   return status.nodes(static_cast<int>(node));
 }
 
+ClusterFile fetch_file(const ClusterFile& cluster) {
+  return ClusterFile::parse(cluster.path, fetch_bundle(cluster).cluster_file());
+}
+
 }  // namespace
 
 void set_drained(ClusterFile& cluster, NodeId node, bool drained) {
@@ -112,6 +117,9 @@ bool await_drained(const ClusterFile& cluster, NodeId node,
   uint64_t repairable = 0;
   for (int64_t readable_ms = steady_ms();; std::this_thread::sleep_for(kPollGap)) {
     const pb::NodeStatus status = fetch_node_status(client, node);
+    // The leader takes a moment to hear of the drain, so the keepers have the last word.
+    if (!status.drained() && !fetch_file(cluster).nodes.at(node).drained)
+      fail(Fault::kFailed, "the drain of {} has been undone meanwhile", name);
     const Damage damage = find_damage(client);
     if (damage.unreadable.empty()) readable_ms = steady_ms();
     if (fetch_node_status(client, node).up() != status.up()) continue;

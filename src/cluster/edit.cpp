@@ -8,7 +8,7 @@
 //   4. Have them run it.
 //   5. Install it here, and send it to all nodes.
 //
-// A command that is overtaken at any keeper starts again.
+// A command that is overtaken at any keeper starts again. config_quorum.h says which keepers are enough.
 //
 // After a change of keepers, a majority of the old ones and one of the new may share no node. The next
 // revision then needs both, as in Raft's joint consensus, and the command makes one at once.
@@ -24,6 +24,8 @@
 #include "catalog/config/topology.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
+#include "cluster/config_quorum.h"
+#include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
 #include "cluster/replace.h"
@@ -111,17 +113,69 @@ bool majorities_overlap(const std::vector<NodeId>& some, const std::vector<NodeI
   return (some.size() / 2) + (others.size() / 2) + 2 > all.size();
 }
 
+// What a command knows that lets it do with fewer keepers.
+struct Leeway {
+  NodeSet lost{};
+  bool has_leader = false;  // as seen before the keepers are asked
+};
+
 // The keepers' answers, and the file by which they were reached.
 struct Pulled : Answers {
   ClusterFile route;
   std::set<std::vector<NodeId>> joint{};  // the old and new keepers, while both must agree
+  bool is_moving = false;  // some wait at new addresses, where they do not serve the catalogue yet
+  bool is_quorum = false;
 
-  bool is_quorum(const Answers& answers, const std::vector<NodeId>& keepers) const {
-    return answers.has_most_of(keepers) &&
-           std::ranges::all_of(joint, [&](const auto& group) { return answers.has_most_of(group); });
+  ConfigVoters voters(const Answers& answers, const std::vector<NodeId>& keepers) const {
+    const std::vector<NodeId> present = answers.nodes();
+    ConfigVoters all{joint, {present.begin(), present.end()}};
+    all.groups.insert(keepers);
+    return all;
   }
-  bool is_quorum(const std::vector<NodeId>& keepers) const { return is_quorum(*this, keepers); }
 };
+
+void find_quorum(Pulled& pulled, const std::vector<NodeId>& keepers, const Leeway& leeway) {
+  ConfigVoters voters = pulled.voters(pulled, keepers);
+  voters.lost = leeway.lost;
+  KeeperAnswers catalogs;
+  if (!voters.are_all() && !pulled.is_moving) {
+    ClusterClient client(pulled.route);
+    catalogs = ask_keepers(client, voters.present);
+    if (catalogs.empty()) return;
+    // The catalogue keeps its keepers until those of the file have been filled.
+    NodeSet others = members_of(newest_config(catalogs).value_or(keeper::Config()));
+    for (const NodeId node : std::views::join(voters.groups)) others.erase(node);
+    std::erase_if(others, [&](NodeId node) { return node >= pulled.route.nodes.size(); });
+    for (auto& [node, answer] : exchange(pulled.route, others, {}, kPullMs).of) {
+      // One that is ahead passes its bundle on.
+      if (replaces(answer.bundle(), *pulled.newest())) return;
+      voters.present.insert(node);
+      catalogs.merge(ask_keepers(client, {node}));
+      pulled.of[node] = std::move(answer);
+    }
+    // The one that has fallen silent may be the only one with records.
+    if (!newest_config(catalogs) && catalogs.size() < voters.present.size()) return;
+  }
+  pulled.is_quorum = voters.are_quorum(std::move(catalogs), leeway.has_leader);
+}
+
+// With a leader the keepers may be enough after all, but only if they are asked afresh.
+bool finds_leader(const Pulled& pulled, Leeway& leeway) {
+  if (leeway.has_leader || pulled.of.empty()) return false;
+  ClusterClient client(pulled.route);
+  leeway.has_leader = try_status(client, kLeaderMs).has_value();
+  if (leeway.has_leader)
+    std::this_thread::sleep_for(std::chrono::milliseconds(kRetryMs));  // it verifies them
+  return leeway.has_leader;
+}
+
+std::string advise_on_absent(const Pulled& pulled, const ClusterFile& cluster) {
+  std::set<std::string> names;
+  const ConfigVoters voters = pulled.voters(pulled, cluster.keepers);
+  for (const NodeId node : std::views::join(voters.groups))
+    if (!pulled.of.contains(node) && node < cluster.nodes.size()) names.insert(cluster.nodes[node].name);
+  return fmt::format("start {}, or see `prefixsort cluster status`", fmt::join(names, ", "));
+}
 
 void ask_joint_keepers(Pulled& pulled, std::set<NodeId> asked) {
   pulled.joint.clear();
@@ -147,7 +201,7 @@ Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
     ClusterFile route = edited;
     for (const NodeId node : pulled.nodes()) route.nodes[node].address = agreed.nodes[node].address;
     if (Answers more = exchange(route, agreed.keepers, {}, kPullMs); more.of.size() > pulled.of.size())
-      pulled = {std::move(more), route};
+      pulled = {std::move(more), route, {}, true};
   }
   // This copy may be so old that the keepers are others by now.
   if (pulled.of.empty() && agreed.nodes.size() > agreed.keepers.size())
@@ -160,16 +214,18 @@ Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
 ClusterFile unedited(const ConfigFolder& folder) { return file_of(folder.bundle(), folder.cluster()); }
 
 // Step 1 without a folder.
-Pulled ask_most_keepers(const ClusterFile& cluster) {
+Pulled ask_quorum(const ClusterFile& cluster, Leeway leeway = {}) {
   Pulled pulled = ask_for_bundles(cluster, cluster);
   if (const pb::ConfigBundle* newest = pulled.newest()) {
     const ClusterFile latest = file_of(*newest, cluster);
     if (latest.keepers != cluster.keepers && latest.revision > cluster.revision)
-      return ask_most_keepers(latest);
-    if (pulled.is_quorum(latest.keepers)) return pulled;
+      return ask_quorum(latest, leeway);
+    find_quorum(pulled, latest.keepers, leeway);
+    if (pulled.is_quorum) return pulled;
+    if (finds_leader(pulled, leeway)) return ask_quorum(cluster, leeway);
   }
   fail(Fault::kUnreachable, "too few keepers answer: {}",
-       pulled.errors.empty() ? "start them, or see `prefixsort cluster status`" : pulled.errors[0]);
+       pulled.errors.empty() ? advise_on_absent(pulled, cluster) : pulled.errors[0]);
 }
 
 // Makes the cluster's bundle this folder's, unless the folder's is ahead of it.
@@ -219,6 +275,13 @@ struct Proposal {
     even_out_keepers(next);
     return next_bundle(base, text, next, secrets);
   }
+  void refuse_edit() const {
+    if (text != base.cluster_file() && cluster != last)
+      fail(Fault::kFailed,
+           "{} has an edit that has not been sent: send it with `prefixsort cluster sync`, or take it back, "
+           "and run this again",
+           cluster.path.string());
+  }
   Secrets base_secrets() const { return {base.secrets().begin(), base.secrets().end()}; }
   void check_hosts() const {
     if (!is_from_command(base)) check_moved_nodes({}, cluster);  // nothing has checked that one
@@ -240,7 +303,7 @@ bool agree(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBun
   const auto all_grant = [&](const auto& is_expected) {
     const Answers answers = exchange(pulled.route, pulled.nodes(), offer, kPushMs);
     const bool are_enough =
-        pulled.is_quorum(answers, cluster.keepers) || answers.of.size() == pulled.of.size();
+        pulled.voters(answers, cluster.keepers).are_most() || answers.of.size() == pulled.of.size();
     if (!are_enough && !answers.errors.empty())
       fail(Fault::kFailed, "too few keepers can store the change ({}): mend that, and run this again",
            answers.errors[0]);
@@ -258,6 +321,19 @@ bool agree(const ClusterFile& cluster, const Pulled& pulled, const pb::ConfigBun
   if (!all_grant([&](NodeId, uint64_t has) { return has == next.checksum(); })) return false;
   offer.clear_claim();
   return all_grant([](NodeId, uint64_t) { return true; });
+}
+
+// The keepers of the last confirmed bundle. Hosts that were added since cannot stand in for them.
+std::vector<NodeId> confirmed_keepers(const pb::ConfigBundle& bundle, const ClusterFile& own) {
+  if (bundle.confirmed() == bundle.revision() || bundle.former_keepers().empty())
+    return file_of(bundle, own).keepers;
+  return {bundle.former_keepers().begin(), bundle.former_keepers().end()};
+}
+
+void name_former_keepers(const ClusterFile& own, const pb::ConfigBundle& base, pb::ConfigBundle& next) {
+  const std::vector<NodeId> former = confirmed_keepers(base, own);
+  if (next.confirmed() < next.revision() || !majorities_overlap(former, file_of(next, own).keepers))
+    next.mutable_former_keepers()->Assign(former.begin(), former.end());
 }
 
 pb::ConfigBundle with_secrets(const ClusterFile& own, const pb::ConfigBundle& base, uint64_t revision,
@@ -279,6 +355,7 @@ std::optional<pb::ConfigBundle> agree_on_secrets(const Pulled& pulled,
   invariant(pulled.newest() != nullptr, "secrets change only on a bundle that keepers have sent");
   const pb::ConfigBundle& base = pulled.unfinished() != nullptr ? *pulled.unfinished() : *pulled.newest();
   pb::ConfigBundle next = with_secrets(pulled.route, base, pulled.highest_revision() + 1, change);
+  name_former_keepers(pulled.route, base, next);
   if (pulled.unfinished() != nullptr) *next.mutable_former_keepers() = base.former_keepers();
   if (agree(file_of(*pulled.newest(), pulled.route), pulled, base, next)) return next;
   pause_for_rivals();
@@ -290,7 +367,7 @@ std::optional<pb::ConfigBundle> agree_on_secrets(const Pulled& pulled,
        "other commands keep changing the cluster: see `prefixsort cluster status`, and run this again");
 }
 
-Pulled pull(const Path& path) {
+Pulled pull(const Path& path, const Leeway& leeway = {}) {
   for (const int64_t deadline_ms = steady_ms() + kRivalryMs; steady_ms() < deadline_ms;) {
     const Proposal own{ConfigFolder(path)};
     if (own.cluster.local) {
@@ -307,16 +384,13 @@ Pulled pull(const Path& path) {
       if (const pb::ConfigBundle* newest = pulled.newest()) adopt(folder, *newest);
       refuse_unsent_edit(folder);
       if (unedited(folder).keepers != own.last.keepers) continue;
+      pulled.joint.insert(confirmed_keepers(folder.bundle(), folder.cluster()));
     }
-    if (pulled.unfinished() == nullptr || !pulled.is_quorum(own.last.keepers)) return pulled;
+    find_quorum(pulled, own.last.keepers, leeway);
+    if (pulled.unfinished() == nullptr || !pulled.is_quorum) return pulled;
     agree_on_secrets(pulled, [](Secrets&) {});
   }
   fail_of_rivalry();
-}
-
-bool has_leader(const ClusterFile& cluster) {
-  ClusterClient client(cluster);
-  return try_status(client, kLeaderMs).has_value();
 }
 
 // Only a leader knows how much the tables and takedowns need.
@@ -336,35 +410,40 @@ void check_lowered_memory(const ClusterFile& last, const ClusterFile& next) try 
        error.what());
 }
 
+struct Terms {
+  Consent consent = Consent::kOfQuorum;
+  NodeSet lost{};
+  bool sends_edit = false;
+};
+
 // Steps 1 to 4. Returns the bundle on which the keepers have agreed.
-pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, Consent consent) {
-  std::vector<std::string> offered;
+pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, const Terms& terms) {
+  std::vector<pb::ConfigBundle> offered;
+  Leeway leeway{terms.lost};
   const int64_t deadline_ms = steady_ms() + kRivalryMs;
   for (; steady_ms() < deadline_ms; pause_for_rivals()) {
-    const Pulled pulled = pull(path);
+    const Pulled pulled = pull(path, leeway);
     const Proposal proposal{ConfigFolder(path)};
+    if (!terms.sends_edit) proposal.refuse_edit();
     check_lowered_memory(proposal.last, proposal.cluster);
     // An earlier try may have taken effect after all, and must then only be confirmed.
     const bool is_made =
-        std::ranges::any_of(offered, [&](const std::string& text) { return includes(proposal.base, text); });
+        std::ranges::any_of(offered, std::bind_front(descends_from, std::cref(proposal.base)));
     const uint64_t revision = std::max(pulled.highest_revision(), proposal.base.revision()) +
-                              (consent == Consent::kOfSurvivors ? kRevisionsInGap : 1);
+                              (terms.lost.empty() ? 1 : kRevisionsInGap);
     pb::ConfigBundle next = proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change);
     const ClusterFile& cluster = proposal.last;
-    const bool needs_most =
-        consent != Consent::kOfThoseThatAnswer || proposal.text != proposal.base.cluster_file();
-    const bool is_quorum = pulled.is_quorum(cluster.keepers);
-    if (is_quorum && !majorities_overlap(cluster.keepers, file_of(next, cluster).keepers))
-      next.mutable_former_keepers()->Assign(cluster.keepers.begin(), cluster.keepers.end());
-    if (is_quorum || (needs_most && !pulled.of.empty() && has_leader(cluster))) {
+    if (pulled.is_quorum) {
       next.set_confirmed(revision);
-    } else if (needs_most) {
-      fail(Fault::kUnreachable,
-           "too few keepers answer, so {}: start them, or see `prefixsort cluster status`",
+    } else if (terms.consent == Consent::kOfQuorum) {
+      if (finds_leader(pulled, leeway)) continue;
+      fail(Fault::kUnreachable, "too few keepers answer, so {}: {}",
            offered.empty() ? "the cluster has not been changed"
-                           : "a later command may finish the change or drop it");
+                           : "a later command may finish the change or drop it",
+           advise_on_absent(pulled, cluster));
     }
-    offered.push_back(next.cluster_file());
+    if (terms.lost.empty()) name_former_keepers(cluster, proposal.base, next);
+    offered.push_back(summary_of(next));
     if (agree(cluster, pulled, proposal.base, next)) return next;
   }
   fail_of_rivalry();
@@ -372,12 +451,11 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
 
 void install_agreed(const Path& path, const pb::ConfigBundle& agreed) {
   ConfigFolder folder(path);
-  if (!includes(folder.bundle(), agreed.cluster_file()) && !outranks(folder.bundle(), agreed))
-    folder.install(agreed);
+  if (!descends_from(folder.bundle(), agreed) && !outranks(folder.bundle(), agreed)) folder.install(agreed);
 }
 
 void release_former_keepers(const Path& path) try {
-  if (const auto next = agree_on_secrets(ask_most_keepers(ClusterFile::load(path)), [](Secrets&) {}))
+  if (const auto next = agree_on_secrets(ask_quorum(ClusterFile::load(path)), [](Secrets&) {}))
     install_agreed(path, *next);
 } catch (const Error&) {
   // The change stands, and the next one releases them.
@@ -395,8 +473,7 @@ Edited push_bundle(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
     for (const auto& [node, reply] : call_nodes(client, std::exchange(left, {}), request, kPushMs)) {
       if (!reply.error) {
         const pb::ConfigBundle theirs = parse<pb::ConfigExchange>(reply.body).bundle();
-        if (theirs.checksum() != bundle.checksum() && !includes(theirs, bundle.cluster_file()) &&
-            !edited.cluster.local)
+        if (!descends_from(theirs, bundle) && !edited.cluster.local)
           edited.refusals.push_back(client.node_name(node) + " has another change");
         // A copy of a running cluster's folder has its pid files too.
         if (edited.cluster.local && theirs.revision() < bundle.revision())
@@ -412,11 +489,37 @@ Edited push_bundle(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
         left.push_back(node);  // it may have just started, and be fetching new secrets
       } else {
         edited.refusals.emplace_back(reply.error->what());
+        if (reply.error->fault() == Fault::kDisk) ++edited.full_disks;
       }
     }
     if (!left.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(kRetryMs));
   }
   return edited;
+}
+
+void change_folder(const Path& path, const ConfigChange& change, const Terms& terms) {
+  refuse_running_copy(ClusterFile::load(path));
+  // All nodes share this folder, so its lock is enough.
+  ConfigFolder folder(path);
+  const Proposal proposal(folder);
+  if (!terms.sends_edit) proposal.refuse_edit();
+  pb::ConfigBundle next =
+      proposal.make(std::max(proposal.cluster.revision, proposal.last.revision) + 1, change);
+  check_lowered_memory(proposal.last, ClusterFile::parse(path, next.cluster_file()));
+  next.set_confirmed(next.revision());
+  folder.install(next);
+}
+
+Edited change_cluster(const Path& path, const ConfigChange& change, const Terms& terms) {
+  if (ClusterFile::load(path).local) {
+    change_folder(path, change, terms);
+  } else {
+    const pb::ConfigBundle agreed = change_register(path, change, terms);
+    install_agreed(path, agreed);
+    if (!agreed.former_keepers().empty() && agreed.confirmed() == agreed.revision())
+      release_former_keepers(path);
+  }
+  return push_config(path);
 }
 
 }  // namespace
@@ -449,7 +552,7 @@ Edited push_config(const Path& path) {
 }
 
 pb::ConfigBundle fetch_bundle(const ClusterFile& cluster) {
-  return cluster.local ? installed_bundle(cluster) : *ask_most_keepers(cluster).newest();
+  return cluster.local ? installed_bundle(cluster) : *ask_quorum(cluster).newest();
 }
 
 Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets&)>& change) {
@@ -462,7 +565,7 @@ Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets
   }
   for (const int64_t deadline_ms = steady_ms() + kRivalryMs; !next;) {
     if (steady_ms() > deadline_ms) fail_of_rivalry();
-    next = agree_on_secrets(ask_most_keepers(cluster), change);
+    next = agree_on_secrets(ask_quorum(cluster), change);
   }
   return push_bundle(file_of(*next, cluster), *next);
 }
@@ -487,33 +590,15 @@ void outlast_leases(const Edited& edited) {
 }
 
 void edit_local_cluster(const Path& path, const ConfigChange& change) {
-  refuse_running_copy(ClusterFile::load(path));
-  // All nodes share this folder, so its lock is enough.
-  ConfigFolder folder(path);
-  const Proposal proposal(folder);
-  pb::ConfigBundle next =
-      proposal.make(std::max(proposal.cluster.revision, proposal.last.revision) + 1, change);
-  check_lowered_memory(proposal.last, ClusterFile::parse(path, next.cluster_file()));
-  next.set_confirmed(next.revision());
-  folder.install(next);
+  change_folder(path, change, {.sends_edit = true});
 }
 
 Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent) {
-  if (ClusterFile::load(path).local) {
-    edit_local_cluster(path, change);
-  } else {
-    const pb::ConfigBundle agreed = change_register(path, change, consent);
-    install_agreed(path, agreed);
-    if (!agreed.former_keepers().empty()) release_former_keepers(path);
-  }
-  return push_config(path);
+  return change_cluster(path, change, {.consent = consent});
 }
 
-void confirm_config(const Path& path) {
-  pull(path);
-  const pb::ConfigBundle own = ConfigFolder(path).bundle();
-  if (own.confirmed() < own.revision() && !own.ancestors().empty())
-    edit_cluster(path, [](ClusterFile&, Secrets&) {}, Consent::kOfSurvivors);
+Edited edit_cluster_without(const Path& path, const NodeSet& lost, const ConfigChange& change) {
+  return change_cluster(path, change, {.lost = lost});
 }
 
 Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
@@ -530,14 +615,16 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
     return !replaces(own.base, theirs) && !replaces(theirs, own.base) &&
            theirs.checksum() != own.base.checksum();
   });
-  if (own.text == own.base.cluster_file() && !needs_revision &&
+  // A command that moved keepers, or added hosts without a quorum, has left the rest to a later one.
+  const bool can_release = pulled.is_quorum && !own.base.former_keepers().empty();
+  if (own.text == own.base.cluster_file() && !needs_revision && !can_release &&
       !can_mend_certificate(own.cluster, own.base_secrets(), authority_key))
     return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest())};
   const auto mend_certificate = [&](const ClusterFile& cluster, Secrets& secrets) {
     if (can_mend_certificate(cluster, secrets, authority_key))
       issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
   };
-  return {edit_cluster(path, mend_certificate), true};
+  return {change_cluster(path, mend_certificate, {.sends_edit = true}), true};
 }
 
 }  // namespace prefixsort

@@ -22,6 +22,7 @@ struct Edited {
   pb::ConfigBundle bundle;
   std::vector<std::string> absent;    // nodes that did not answer; they fetch it when they return
   std::vector<std::string> refusals;  // why others that run do not have it
+  size_t full_disks = 0;              // how many of those run it, but have no disk to store it
   bool lacks_drained = false;         // a drained node did not answer, which is not named as absent
 };
 
@@ -29,20 +30,22 @@ struct Edited {
 Edited push_config(const Path& path);
 
 enum class Consent : uint8_t {
-  kOfMostKeepers,  // or of those that are left, if they have a leader
-  // For changes that a cluster needs in order to get a leader again. They give way to any that had more.
+  kOfQuorum,  // see config_quorum.h
+  // For hosts that a cluster needs in order to get a leader again. That gives way to any confirmed change.
   kOfThoseThatAnswer,
-  kOfSurvivors,  // as of most keepers, and outranks whatever those that were given up may have
 };
 
 // Is called again if another command gets ahead of this one, so it must write nothing that cannot be redone.
 using ConfigChange = std::function<void(ClusterFile&, Secrets&)>;
 
-// Applies `change`, and any edit of this host's file, to the newest revision, and sends the result to every
-// node. Of two commands at once, one goes on from the other's result.
-Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent = Consent::kOfMostKeepers);
+// Applies `change` to the newest revision, and sends the result to every node. Of two commands at once, one
+// goes on from the other's result. Throws if this host's file has an edit that has not been sent.
+Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent = Consent::kOfQuorum);
+// The same without the `lost` nodes, whose own revisions the result outranks.
+Edited edit_cluster_without(const Path& path, const std::set<NodeId>& lost, const ConfigChange& change);
 
-// The same for a local cluster, whose nodes find the result in their folder. They need not run.
+// Applies `change` and any edit to a local cluster, whose nodes find the result in their folder. They need
+// not run.
 void edit_local_cluster(const Path& path, const ConfigChange& change);
 
 // Changes only secrets, with the consent of most keepers. It sends no edit of a cluster file, and on real
@@ -52,9 +55,6 @@ Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets
 pb::ConfigBundle fetch_bundle(const ClusterFile& cluster);
 // Waits until the nodes that have missed this change no longer accept the tokens from before it.
 void outlast_leases(const Edited& edited);
-
-// Once there is a leader again, makes the changes that only some keepers had agreed to final.
-void confirm_config(const Path& path);
 
 struct Synced {
   Edited edited;

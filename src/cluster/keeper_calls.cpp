@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
+#include "cluster/config_quorum.h"
 
 namespace prefixsort {
 
@@ -43,6 +44,10 @@ KeeperAnswers ask_every_keeper(const ClusterFile& cluster) {
   return answers;
 }
 
+[[noreturn]] void fail_for_silence() {
+  fail(Fault::kUnreachable, "no keeper answers: start the nodes that are left, and run this again");
+}
+
 // Tells the keepers. Returns whether those that answer are enough to confirm a write.
 bool give_up(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {
   const ClusterFile cluster = client.cluster();
@@ -54,14 +59,13 @@ bool give_up(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {
     request.set_give_up(node);
     request.set_accepts_loss(accepts_loss);
     answers = ask_keepers(client, left, request);
-    if (answers.empty())
-      fail(Fault::kUnreachable, "no keeper answers: start the nodes that are left, and run this again");
+    if (answers.empty()) fail_for_silence();
   }
   std::erase_if(left, [&](NodeId node) { return !answers.contains(node); });
-  return std::ranges::any_of(answers, [&](const auto& answer) {
-    keeper::Config config;
-    return config.ParseFromString(answer.second.config()) && is_write_quorum(config, left);
-  });
+  const std::optional<keeper::Config> config = newest_config(answers);
+  if (!config || is_write_quorum(*config, left)) return true;
+  for (const auto& [node, answer] : ask_keepers(client, lost)) left.insert(node);  // it may have returned
+  return is_write_quorum(*config, left);
 }
 
 }  // namespace
@@ -82,14 +86,9 @@ void require_absent(const ClusterFile& cluster, const NodeSet& lost) {
 
 void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost) {
   KeeperAnswers answers = ask_every_keeper(cluster);
-  keeper::Config config = majority_config(cluster.keepers);
-  Stamp newest;
-  for (auto& [node, answer] : answers) {
-    answer.mutable_lost()->Add(lost.begin(), lost.end());
-    if (answer.config().empty() || to_stamp(answer.stamp()) <= newest) continue;
-    newest = to_stamp(answer.stamp());
-    config = parse_config(answer.config());
-  }
+  if (answers.empty()) fail_for_silence();
+  const keeper::Config config = newest_config(answers).value_or(majority_config(cluster.keepers));
+  for (auto& [node, answer] : answers) answer.mutable_lost()->Add(lost.begin(), lost.end());
   const auto names_of = [&](const NodeSet& nodes) {
     std::vector<std::string> names;
     for (const NodeId node : nodes) names.push_back(cluster.nodes.at(node).name);
@@ -99,7 +98,7 @@ void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost) {
     fail(Fault::kFailed, "nothing was changed. {}",
          describe_refusal(names_of(doubt.forgetful), names_of(lost)));
   for (auto& [node, answer] : answers) answer.clear_lost();
-  if (!answers.empty() && !shows_last_write(config, answers))
+  if (!shows_last_write(config, answers))
     fail(Fault::kFailed,
          "nothing was changed. The keepers that answer cannot prove that they have every confirmed write: "
          "they "
@@ -109,13 +108,13 @@ void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost) {
          names_of(lost));
 }
 
-void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {
+void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss, int64_t patience_ms) {
   // A leader that can no longer confirm writes lasts some seconds, and its writes make the keepers forget
   // this.
-  const int64_t deadline_ms = steady_ms() + kClientPatienceMs;
+  const int64_t deadline_ms = steady_ms() + patience_ms;
   while (!give_up(client, lost, accepts_loss) && steady_ms() < deadline_ms)
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
-  fetch_status(client, {});
+  fetch_status(client, {.patience_ms = std::max(kClientPatienceMs, deadline_ms - steady_ms())});
 }
 
 }  // namespace prefixsort

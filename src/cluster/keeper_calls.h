@@ -19,6 +19,6 @@ void require_absent(const ClusterFile& cluster, const NodeSet& lost);
 // Throws unless the keepers that answer prove that no confirmed write is on `lost` alone.
 void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost);
 // Tells the keepers that those on `lost` are gone for good, and waits for a leader.
-void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss);
+void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss, int64_t patience_ms);
 
 }  // namespace prefixsort

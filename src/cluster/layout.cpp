@@ -6,6 +6,7 @@
 
 #include "catalog/config/host_port.h"
 #include "catalog/config/topology.h"
+#include "catalog/founding.h"
 #include "cluster/edit.h"
 #include "cluster/host_names.h"
 #include "cluster/local_files.h"
@@ -281,8 +282,10 @@ void check_moved_nodes(const ClusterFile& before, const ClusterFile& cluster, st
     return std::max(one, other) < old_hosts.size() && old_hosts[one] == old_hosts[other] &&
            before.nodes[one].machine != before.nodes[other].machine;
   };
-  // Or each node of a new cluster would look up every other, at each start.
-  if (!old_hosts.empty()) hosts = unify_hosts(hosts);
+  // Or each node of a new cluster would look up every other at each start, and not only at its first.
+  std::error_code unknown;
+  if (!old_hosts.empty() || !only || !exists(founding_file(cluster.nodes[*only].dir), unknown))
+    hosts = unify_hosts(hosts);
   for (const NodeId node : moved)
     for (NodeId other = 0; other < hosts.size(); ++other)
       if (hosts[node] == hosts[other] && machine(node) != machine(other) && !was_so(node, other))

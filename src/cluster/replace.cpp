@@ -316,7 +316,10 @@ void spread_members(const Path& path, std::optional<NodeId> heir) try {
       // No operator is there to mend it, and etcd would stay a member short.
       if (heir && edited.cluster.node_of(edited.cluster.etcd[move->member]) == *heir)
         edit_cluster(path, [&](ClusterFile& file, Secrets&) {
-          if (file.etcd == edited.cluster.etcd) file.etcd = before.etcd;
+          if (file.etcd != edited.cluster.etcd) return;
+          file.etcd = before.etcd;
+          // The heir may have told etcd of the move, which would then take this list for an older one.
+          file.etcd[move->member].since_revision = file.revision + 1;
         });
       throw;
     }

@@ -169,6 +169,9 @@ Edited finish_rotation(const Path& cluster_path) {
       for (const std::string& name : token_names(secrets)) secrets.erase(name + kOldEnding);
     });
   }
+  if (stage_of({edited.bundle.secrets().begin(), edited.bundle.secrets().end()}) != Stage::kNone)
+    fail(Fault::kFailed,
+         "a rotation is still open, since another command has changed the secrets meanwhile: run this again");
   require_all_nodes(edited, "may still accept the old tokens");
   if (edited.lacks_drained) outlast_leases(edited);
   await_distrust(edited.cluster);

@@ -34,6 +34,14 @@ bool is_keeper(const ClusterFile& cluster, NodeId node) {
   return std::ranges::count(cluster.keepers, node) > 0;
 }
 
+// Hosts that were added without a quorum know nothing of what the keepers before them have confirmed.
+bool has_confirmed_keepers(const pb::ConfigBundle& bundle, const std::set<NodeId>& nodes) {
+  if (bundle.confirmed() == bundle.revision() || bundle.former_keepers().empty()) return true;
+  return 2 * std::ranges::count_if(bundle.former_keepers(),
+                                   [&](NodeId node) { return nodes.contains(node); }) >
+         bundle.former_keepers_size();
+}
+
 }  // namespace
 
 pb::ConfigExchange ConfigSync::own_offer(bool with_files) const {
@@ -127,7 +135,7 @@ void ConfigSync::weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally&
     network_.call(peer, request_of(with_proofs(own_offer(true), own->tokens)).SerializeAsString(),
                   {{}, silence_limit_ms(own->cluster.nodes.size()), Lane::kControl}, [](const Reply&) {});
   if (own->bundle.checksum() != answer.bundle().checksum() && !replaces(own->bundle, answer.bundle())) return;
-  tally.consents += votes ? 1 : 0;
+  if (votes) tally.consents.insert(peer);
   agreed_.extend_lease(asked_ms + answer.current_ms());
   // Keepers that went by one another's leases would only see them run down.
   tally.has_renewed |= !is_keeper(own->cluster, self_) &&
@@ -146,8 +154,8 @@ bool ConfigSync::renew(const Ids& peers, int64_t timeout_ms) {
   for (const NodeId peer : std::set<NodeId>(peers.begin(), peers.end()))
     if (peer != self_ && peer < cluster.nodes.size())
       calls.start(peer, peer, request, {{}, timeout_ms, Lane::kControl});
-  const size_t own_vote = is_keeper(cluster, self_) ? 1 : 0;
-  Tally tally{.answers = own_vote, .consents = own_vote};
+  Tally tally = is_keeper(cluster, self_) ? Tally{.answers = 1, .consents = {self_}} : Tally();
+  const auto has_most = [&] { return 2 * tally.consents.size() > cluster.keepers.size(); };
   while (calls.in_flight() > 0 && !tally.has_renewed) {
     const Calls::Finished finished = calls.next();
     weigh(static_cast<NodeId>(finished.tag), finished.reply, asked_ms, tally);
@@ -155,11 +163,11 @@ bool ConfigSync::renew(const Ids& peers, int64_t timeout_ms) {
     if (const auto now = agreed_.get(); now->bundle.checksum() != before->bundle.checksum())
       return tally.has_renewed ||
              renew({now->cluster.keepers.begin(), now->cluster.keepers.end()}, timeout_ms);
-    if (2 * tally.consents <= cluster.keepers.size()) continue;
+    if (!has_most() || !has_confirmed_keepers(before->bundle, tally.consents)) continue;
     agreed_.extend_lease(asked_ms + secrets_lease_ms(cluster.nodes.size()));
     tally.has_renewed = true;
   }
-  is_disputed_ = !tally.has_renewed && 2 * tally.answers > cluster.keepers.size();
+  is_disputed_ = !tally.has_renewed && !has_most() && 2 * tally.answers > cluster.keepers.size();
   return tally.has_renewed;
 }
 

@@ -40,7 +40,7 @@ class ConfigSync {
  private:
   struct Tally {
     size_t answers = 0;  // of keepers
-    size_t consents = 0;
+    std::set<NodeId> consents{};
     bool has_renewed = false;
   };
 

@@ -163,17 +163,27 @@ void AgreedConfig::follow_files() {
   const std::lock_guard lock(files_mutex_);
   const int64_t began_ms = boot_ms();
   const std::vector<uint64_t> versions = file_versions(bundle_files(file_));
+  bool is_reading = false;
+  const auto read = [&](const auto& reader, const auto& what) {
+    is_reading = true;
+    auto contents = reader(what);
+    is_reading = false;
+    return contents;
+  };
   try {
-    if (std::exchange(file_versions_, versions) != versions) {
-      const pb::ConfigBundle bundle = installed_bundle(file_);
+    if (file_versions_ != versions) {
+      ClusterFile::parse(file_.path, read(read_file, file_.path));
+      const pb::ConfigBundle bundle = read(installed_bundle, file_);
       if (bundle.revision() < get()->bundle.revision())
         fail(Fault::kStale, "{} has gone back to revision {}", file_.path.string(), bundle.revision());
       if (bundle.checksum() != get()->bundle.checksum()) follow(bundle);
     }
   } catch (const Error& problem) {
-    if (problem.fault() == Fault::kDisk) file_versions_.clear();  // so it is tried again
-    log("cluster_file_ignored", "{}", problem.what());
+    if (std::exchange(failed_versions_, versions) != versions)
+      log("cluster_file_ignored", "{}", problem.what());
+    if (is_reading) return;  // the files may end a token
   }
+  file_versions_ = versions;
   extend_lease(began_ms + secrets_lease_ms(cluster()->nodes.size()));
 }
 

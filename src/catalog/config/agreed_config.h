@@ -35,7 +35,8 @@ class AgreedConfig {
   // Runs this bundle from now on, and stores it in both folders. Throws if it cannot be stored where etcd
   // reads the secrets, but runs it even then. Callers take turns.
   void take(const pb::ConfigBundle& bundle);
-  // For a local cluster: reads the folder again if it has changed. Logs and ignores a wrong one.
+  // For a local cluster: reads the folder again if it has changed. Logs and ignores a wrong one. Renews the
+  // lease unless it cannot be read.
   void follow_files();
   // From now on a bundle that drops nodes is only stored, since their ids are in use.
   void pin_nodes() { has_pinned_nodes_ = true; }
@@ -61,7 +62,8 @@ class AgreedConfig {
   std::atomic<bool> has_pinned_nodes_ = false;
   std::atomic<int64_t> lease_end_ms_ = 0;
   std::mutex files_mutex_;
-  std::vector<uint64_t> file_versions_;
+  std::vector<uint64_t> file_versions_;    // that were last read
+  std::vector<uint64_t> failed_versions_;  // that were last logged
   mutable std::mutex mutex_;
   std::shared_ptr<const State> state_;
   Workers writer_{1};

@@ -23,9 +23,11 @@ void ClusterWatch::poll() {
   if (last->agreed != nullptr) return;
   const Path& path = last->path;
   const std::vector<uint64_t> version = file_versions({path});
-  if (std::exchange(version_, version) == version || !exists(path)) return;
+  if (version_ == version || !exists(path)) return;
   try {
-    ClusterFile file = ClusterFile::load(path);
+    const std::string text = read_file(path);
+    version_ = version;  // only now, so that a failed read is tried again
+    ClusterFile file = ClusterFile::parse(path, text);
     file.check_follows(*last);
     if (file.revision < last->revision)
       fail(Fault::kStale, "{} has revision {}, and this process has seen {}", path.string(), file.revision,

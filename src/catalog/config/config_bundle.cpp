@@ -147,6 +147,11 @@ bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file) {
          std::ranges::count(bundle.ancestors(), checksum(cluster_file)) > 0;
 }
 
+bool descends_from(const pb::ConfigBundle& bundle, const pb::ConfigBundle& earlier) {
+  return bundle.checksum() == earlier.checksum() ||
+         std::ranges::count(bundle.lineage(), earlier.checksum()) > 0;
+}
+
 pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edited,
                              const ClusterFile& cluster, const Secrets& secrets) {
   pb::ConfigBundle next;
@@ -157,6 +162,9 @@ pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edit
                                 base.ancestors().end());
   next.add_ancestors(checksum(base.cluster_file()));
   if (edited != base.cluster_file()) next.add_ancestors(checksum(edited));
+  next.mutable_lineage()->Add(base.lineage().end() - std::min(base.lineage_size(), kMostAncestors),
+                              base.lineage().end());
+  next.add_lineage(base.checksum());
   return next;
 }
 

@@ -25,6 +25,8 @@ bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other);
 bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own);
 // Whether the bundle has this text of the cluster file, or was made from it.
 bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file);
+// Whether the bundle is `earlier`, or was made from it. Two changes of secrets may have one text.
+bool descends_from(const pb::ConfigBundle& bundle, const pb::ConfigBundle& earlier);
 // The bundle after `base`, as yet unconfirmed. `edited` is the text from which `cluster` was read.
 pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edited,
                              const ClusterFile& cluster, const Secrets& secrets);

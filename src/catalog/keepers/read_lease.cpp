@@ -96,8 +96,9 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
   verified_spell_ = answer.verified() ? std::optional(watch_spell) : std::nullopt;
   const Stamp before = std::exchange(stamp_, to_stamp(answer.stamp()));
   // Of writes that it has loaded, or been sent all together, it cannot tell.
-  if (stamp_ != before &&
-      (before != to_stamp(request.append().previous()) || request.append().is_visible())) {
+  const bool is_next =
+      request.has_append() && answer.accepted() && before == to_stamp(request.append().previous());
+  if (stamp_ != before && (!is_next || request.append().is_visible())) {
     visible_ = stamp_;
     unsettled_since_ms_ = now_ms;
   }

@@ -76,6 +76,16 @@ TEST(LeaseGrants, NameAnOpenedVersionUntilTheNextVisibleWriteIsSettled) {
   EXPECT_EQ(follow({1, 3}, kNew, 20'200), (OpenedVersions{{8, 200}}));
 }
 
+TEST(LeaseGrants, TakeALoadedLogForVisible) {
+  LeaseGrants grants(0);
+  keeper::Answer answer;
+  answer.set_accepted(true);
+  answer.set_verified(true);
+  set_stamp(answer.mutable_stamp(), kNew);
+  grants.follow({}, 0, answer, 0);
+  EXPECT_EQ(to_stamp(grants.serve({}, {.is_unbroken = true}, 0).visible()), kNew);
+}
+
 // They start with `kOld` settled. The leader is on keeper 0.
 class ThreeKeepers {
  public:

@@ -104,12 +104,23 @@ keeper::Config config_to_hear(keeper::Config known, const keeper::Config& in_fil
   return known;
 }
 
-// The command checks this too, but a restored keeper may start after it.
+// The command checks this too, but a keeper that is restored or behind may start after it.
 void require_consent(const KeeperGroup& keepers, const keeper::Config& config, const KeeperAnswers& answers) {
   if (std::ranges::any_of(answers, [](const auto& entry) { return entry.second.accepts_loss(); })) return;
   if (const Doubt doubt = find_doubt(config, answers); !doubt.forgetful.empty())
     fail(Fault::kUnreachable, "{}",
          describe_refusal(names_of(keepers, doubt.forgetful), names_of(keepers, doubt.lost)));
+  NodeSet lost;
+  KeeperAnswers unaided = answers;
+  for (auto& [node, answer] : unaided) {
+    lost.insert(answer.lost().begin(), answer.lost().end());
+    answer.clear_lost();
+  }
+  if (!shows_last_write(config, unaided))
+    fail(Fault::kUnreachable,
+         "confirmed writes may be on {0} alone. Start {0} if you can. To go on and lose such writes, run "
+         "`prefixsort cluster recover --without {0} --accept-loss`",
+         names_of(keepers, lost));
 }
 
 // A keeper of another founding counts as absent. Empties `in_etcd` if that is of an abandoned history.
