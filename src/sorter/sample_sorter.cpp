@@ -1,5 +1,6 @@
 #include "sorter/sample_sorter.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
 #include "format/cdx_fold.h"
@@ -31,17 +32,24 @@ class WeighedSample {
     const char* last = nullptr;
     picker_.pick(lines, [&](std::string_view key) {
       if (std::exchange(last, key.data()) == key.data()) return;  // a long line is picked many times
-      const uint64_t hash = checksum(key);
-      if (std::exchange(recent_[hash % recent_.size()], hash) != hash)
-        take_(key, std::max(picker_.step_bytes, key.size()) * 3 / 4);
+      if (draws_of_.size() == kSampleKeys) draws_of_.clear();
+      const uint32_t draws = ++draws_of_[static_cast<uint32_t>(checksum(key))];
+      drawn_keys_ += draws == 1 ? 1 : 0;
+      repeated_keys_ += draws == 2 ? 1 : 0;
+      if (draws == 1) take_(key, std::max(picker_.step_bytes, key.size()) * 3 / 4);
     });
   }
+
+  // A key's first draw weighs as much as any, and where many were drawn twice, more repeat unseen.
+  bool is_misleading() const { return repeated_keys_ > 2 + (drawn_keys_ / 128); }
 
  private:
   std::mutex mutex_;
   LinePicker picker_;
   const TakeSampleKey& take_;
-  std::array<uint64_t, 1024> recent_{};
+  boost::unordered_flat_map<uint32_t, uint32_t> draws_of_;  // by hash
+  uint64_t drawn_keys_ = 0;
+  uint64_t repeated_keys_ = 0;
 };
 
 ReadLines lines_of(StoredLineReader& reader) { return std::bind_front(&StoredLineReader::read, &reader); }
@@ -123,6 +131,7 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
   std::ranges::move(deal(std::move(first), read_all, start, dealing_for(bytes), sample_, &totals_),
                     std::back_inserter(buckets_));
   siblings.clear();
+  has_many_repeats_ = planners_sample.is_misleading();
   share_out(sample_, 0, buckets_.size());
   // The bounds of so wide a bucket prove no prefixes.
   for (size_t at = buckets_.size(); at-- > 0;) {
@@ -259,6 +268,25 @@ uint64_t SampleSorter::prefix_credit(uint64_t wanted) const {
     }
   });
   return credit;
+}
+
+void SampleSorter::sample_distinct_keys(const TakeSampleKey& take) const {
+  constexpr uint64_t kStepBytes = 4 << 10;
+  std::atomic<size_t> next = 0;
+  Crew().run(threads_, [&] {
+    Chunk chunk(chunk_bytes_);
+    SampleSpacer spacer(take, kStepBytes);
+    for (size_t at = next++; at < buckets_.size(); at = next++) {
+      if (buckets_[at].has_one_key) {
+        spacer.pass({buckets_[at].lower_bound});
+        continue;
+      }
+      StoredLineReader reader(buckets_[at].lines, nullptr);
+      for (; chunk.fill(lines_of(reader), SIZE_MAX); options_.progress(0)) {
+        for (SortedKeyCursor keys = chunk.sort(); keys.next();) spacer.pass(keys.entry());
+      }
+    }
+  });
 }
 
 std::pair<std::string, std::string> SampleSorter::first_and_last_key(size_t most_bytes) const {

@@ -36,6 +36,10 @@ class SampleSorter {
   const Totals& totals() const { return totals_; }
   // As far as the splitters prove it. If that is less than `wanted`, some buckets are sorted to prove more.
   uint64_t prefix_credit(uint64_t wanted = 0) const;
+  // Whether so many keys repeat that the lines drawn for `Options::sample` say little of the table.
+  bool has_many_repeats() const { return has_many_repeats_; }
+  // Another sample, which takes a sort of all lines. `take` is called on several threads.
+  void sample_distinct_keys(const TakeSampleKey& take) const;
   std::pair<std::string, std::string> first_and_last_key(size_t most_bytes) const;
   uint64_t estimate_front_coded_bytes();
   // Gives stretches of neighbouring keys from all over, in order, with about so many front-coded bytes.
@@ -62,6 +66,7 @@ class SampleSorter {
   const uint64_t thread_bytes_;  // for its pages, its chunk and its packing
   uint64_t chunk_bytes_;
   uint64_t pages_bytes_ = 0;
+  bool has_many_repeats_ = false;
   bool spills_all_ = false;
   PagePool pool_;
   bool packs_spills_ = false;  // of the latest pass

@@ -7,6 +7,7 @@
 #include "exchange/slice_budget.h"
 #include "job/scheduling/safety.h"
 #include "protocol/segment_names.h"
+#include "strings/lcp.h"
 
 namespace prefixsort {
 namespace {
@@ -85,15 +86,29 @@ struct Cut {
 // The sources have only keys to add, and so the job cannot start from scratch.
 bool only_adds(const Night& night) { return night.extends_base && !night.source_set.is_sifted(); }
 
+// The mean size of a range.
+struct Grain {
+  double wanted_bytes = 0;  // tonight
+  double usual_bytes = 0;   // on a first night
+};
+
+// Every node holds a plan's splitters, and the leader has several copies.
+uint64_t room_for_splitters(const KeyList& splitters, ClusterShape cluster) {
+  const uint64_t most_bytes = std::min<uint64_t>(cluster.memory_bytes / 64, 16 << 20);
+  return most_bytes - std::min(most_bytes, splitters.bytes());
+}
+
 class RangeCutter {
  public:
-  RangeCutter(const Night& night, double mean_bytes, const Drift& all, uint64_t nodes)
+  RangeCutter(const Night& night, Grain grain, const Drift& all, ClusterShape cluster)
       : night_(night),
-        deals_pieces_(only_adds(night) && night.base.version.items() < kEnoughRangesPerNode * nodes),
-        mean_bytes_(mean_bytes),
+        deals_pieces_(only_adds(night) && night.base.version.items() < kEnoughRangesPerNode * cluster.nodes),
+        mean_bytes_(grain.wanted_bytes),
+        usual_bytes_(grain.usual_bytes),
         outsize_bytes_(kMostOverMean * all.size /
                        static_cast<double>(night.base.version.splitters.size() + 1)),
         splittable_bytes_(kSplitPerAddedByte * all.added),
+        splitter_room_bytes_(room_for_splitters(night.base.version.splitters, cluster)),
         sample_(night.sample),
         has_sample_(sample_.next()) {}
 
@@ -101,8 +116,9 @@ class RangeCutter {
   void add(size_t range, const Drift& drift) {
     const bool empty = night_.base.version.range(range).parts() == 0;
     const bool flooded = drift.added > std::max(drift.before, mean_bytes_);
-    const bool may_split = drift.size > outsize_bytes_ || splittable_bytes_ > 0;
-    const bool cut = flooded || (may_split && drift.size > kMostOverMean * mean_bytes_);
+    const bool is_outsize = drift.input > 0 && drift.size > std::max(outsize_bytes_, usual_bytes_);
+    const bool cut =
+        flooded || is_outsize || (splittable_bytes_ > 0 && drift.size > kMostOverMean * mean_bytes_);
     if (cut) splittable_bytes_ -= drift.size;
     const bool moves = flooded || (cut && deals_pieces_ && drift.size < kMostDealtBytes);
     // An empty range joins the one before it. One at the start joins the one after it.
@@ -114,19 +130,20 @@ class RangeCutter {
     // Nothing says in which of its pieces the prefixes are.
     if (!cut && range < night_.base_credits.size()) credit_ += night_.base_credits[range];
 
-    const double pieces = cut ? std::ceil(drift.size / mean_bytes_) : 1;
+    const double pieces = cut ? std::max(2.0, std::ceil(drift.size / mean_bytes_)) : 1;
     const double step = drift.input / pieces;
     double passed = 0;
     double left = drift.size;
     for (; has_sample_ && (is_last || sample_.entry().key < bound_.entry().key);
          has_sample_ = sample_.next()) {
       const Entry& key = sample_.entry();
-      if (cut && passed >= step) {
-        // The shortest key that lies between two neighbouring samples.
+      // The shortest key that lies between two neighbouring samples.
+      const std::string_view splitter = key.key.substr(0, key.lcp + 1);
+      if (cut && passed >= step && take_room_for(splitter)) {
         const double size = drift.size * std::exchange(passed, 0) / drift.input;
         size_ += size;
         left -= size;
-        start_range(key.key.substr(0, key.lcp + 1));
+        start_range(splitter);
         has_keys_ = true;
         updates_ = !empty && !moves;
         has_base_ = !empty;
@@ -145,6 +162,17 @@ class RangeCutter {
   }
 
  private:
+  // A short one takes less than its range does in any case.
+  bool take_room_for(std::string_view splitter) {
+    constexpr size_t kShortBytes = 128;
+    if (splitter.size() <= kShortBytes) return true;
+    const std::string before = splitters_.size() == 0 ? "" : splitters_.key(splitters_.size() - 1);
+    const size_t bytes = splitter.size() - common_prefix(before, splitter);
+    if (bytes > std::max(kShortBytes, splitter_room_bytes_)) return false;
+    splitter_room_bytes_ -= std::min(bytes, splitter_room_bytes_);
+    return true;
+  }
+
   void start_range(std::string_view from) {
     end_range();
     splitters_.add(from, 0);
@@ -168,8 +196,10 @@ class RangeCutter {
   const Night& night_;
   bool deals_pieces_;
   double mean_bytes_;  // that is wanted
+  double usual_bytes_;
   double outsize_bytes_;
   double splittable_bytes_;
+  uint64_t splitter_room_bytes_;
   double bytes_per_sample_ = bytes_per_sample_of(night_);
   KeyList::Cursor bound_{night_.base.version.splitters};
   KeyList::Cursor sample_;
@@ -226,14 +256,18 @@ pb::Plan plan_joined(const Night& night, const std::vector<Drift>& drifts, Clust
   }
 }
 
+uint64_t usual_ranges(const Night& night, uint64_t total_bytes, ClusterShape cluster) {
+  return std::min(wanted_ranges(total_bytes, cluster.nodes, cluster), night.most_ranges);
+}
+
 // A tiny merge, such as an append, pays for each range that it touches. So it leaves them as large as a
 // repair or a rewrite can bear.
 uint64_t wanted_tonight(const Night& night, uint64_t total_bytes, ClusterShape cluster) {
   constexpr uint64_t kLargeRangeBytes = 512 << 20;
   const uint64_t input_bytes = night.source_set.front_coded_bytes;
   const bool is_tiny = only_adds(night) && input_bytes < std::min(total_bytes / 64, cluster.nodes << 18);
-  return std::min({wanted_ranges(total_bytes, cluster.nodes, cluster), night.most_ranges,
-                   is_tiny ? std::max(4 * cluster.nodes, total_bytes / kLargeRangeBytes) : UINT64_MAX});
+  return std::min(usual_ranges(night, total_bytes, cluster),
+                  is_tiny ? std::max(4 * cluster.nodes, total_bytes / kLargeRangeBytes) : UINT64_MAX);
 }
 
 double ratio(uint64_t one, uint64_t other) {
@@ -322,21 +356,26 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
   for (const Drift& drift : drifts) all = {.added = all.added + drift.added, .size = all.size + drift.size};
   const double total_bytes = 1 + all.size;
   const uint64_t wanted = wanted_tonight(night, static_cast<uint64_t>(total_bytes), cluster);
+  const uint64_t usual = usual_ranges(night, static_cast<uint64_t>(total_bytes), cluster);
   const uint64_t most_bytes = bytes_for_ranges(night.source_set, cluster, sizing);
+  // Pieces are of the usual size, so a table that grows in one place gets only so many more for each
+  // doubling.
+  const uint64_t most_ranges = std::max({drifts.size(), 2 * wanted, night.most_ranges});
 
   // Coarser and coarser, until nothing is split.
   pb::Plan plan;
   uint64_t cost_bytes = 0;
   bool affordable = false;
-  for (double mean_bytes = total_bytes / static_cast<double>(wanted);
-       !affordable && (plan.weights().empty() || mean_bytes < 4 * total_bytes); mean_bytes *= 2) {
-    RangeCutter cutter(night, mean_bytes, all, cluster.nodes);
+  for (Grain grain{total_bytes / static_cast<double>(wanted), total_bytes / static_cast<double>(usual)};
+       !affordable && (plan.weights().empty() || grain.usual_bytes < 4 * total_bytes);
+       grain = {2 * grain.wanted_bytes, 2 * grain.usual_bytes}) {
+    RangeCutter cutter(night, grain, all, cluster);
     for (size_t range = 0; range < drifts.size(); ++range) cutter.add(range, drifts[range]);
     Cut cut = cutter.finish();
     plan = std::move(cut.plan);
     cost_bytes = plan_cost_bytes(night.source_set, cluster, plan, cut.base_slices);
     affordable = cost_bytes <= most_bytes + cut.saved_bytes &&
-                 static_cast<uint64_t>(plan.weights_size()) <= std::max(drifts.size(), 2 * wanted);
+                 static_cast<uint64_t>(plan.weights_size()) <= most_ranges;
     if (static_cast<size_t>(plan.weights_size()) <= drifts.size()) break;
   }
   if (!affordable && !night.extends_base) return {.why_not = kTooSmall};

@@ -83,7 +83,7 @@ TEST_F(UpdatePlanTest, IfAllRangesAreTooLargeANightSplitsAsManyAsItsSizeWarrants
 TEST_F(UpdatePlanTest, ATinyMergeLetsRangesGrowLarger) {
   extends_base = true;
   base_credits.assign(kRanges, kRangeBytes);
-  held[7] = 4 * kSamples;
+  base_bytes = 100 * kRanges * kRangeBytes;
   std::ranges::fill(samples, 10);
   EXPECT_GT(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
   std::ranges::fill(samples, 0);
@@ -91,24 +91,22 @@ TEST_F(UpdatePlanTest, ATinyMergeLetsRangesGrowLarger) {
   EXPECT_EQ(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
 }
 
-// Each adds less than a unit of weight, so the plans share its growth out among all ranges.
-TEST_F(UpdatePlanTest, KnownIssueARangeThatOnlyTinyMergesHaveGrownIsSplit) {
+TEST_F(UpdatePlanTest, EvenATinyMergeSplitsARangeThatIsFarAboveTheMean) {
   extends_base = true;
-  base_bytes = 100 * kRanges * kRangeBytes;
-  base_credits.assign(kRanges, 100 * kRangeBytes);
-  nodes = 16;
-  std::ranges::fill(held, 100 * kSamples);
+  base_credits.assign(kRanges, kRangeBytes);
+  held[7] = 4 * kSamples;
   std::ranges::fill(samples, 0);
-  samples[7] = kSamples / 4;
-  while (held[7] < 30 * held[0] && weights.size() <= kRanges) {
-    const pb::Plan next = plan(1).value_or(pb::Plan());
-    ASSERT_GE(next.weights_size(), kRanges);
-    weights.assign(next.weights().begin(), next.weights().end());
-    base_bytes = next.front_coded_bytes();
-    held[7] += samples[7];
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(weights.size(), kRanges), "weights");
-  weights.clear();
+  samples[7] = 10;
+  EXPECT_GT(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
+}
+
+TEST_F(UpdatePlanTest, ATableWithTooManyRangesStillSplitsALargeOne) {
+  extends_base = true;
+  nodes = 1;
+  base_bytes = 2 * kRangeBytes;
+  base_credits.assign(kRanges, kRangeBytes);
+  std::ranges::fill(samples, 0);
+  samples[63] = kSamples;
   EXPECT_GT(plan(1).value_or(pb::Plan()).weights_size(), kRanges);
 }
 

@@ -204,7 +204,9 @@ void JobRun::commit(const auto& scheduler) {
   Records::Change change;
   if (is_fleeting(record_)) change.put("plan", record_.id(), *job_.plan);
   const auto pay = [&](uint64_t bytes) { return job_.budget.pay(bytes * (job_.keepers + 2)); };
-  change.put("manifest", record_.id(), make_layer(std::move(result.manifest), *job_.plan, under_gaps, pay));
+  change.put(
+      "manifest", record_.id(),
+      make_layer(std::move(result.manifest), *job_.plan, job_.base ? &job_.base->version : nullptr, pay));
   if (job_.base && uses_base()) {
     note_base(job_.base->version.record);
     if (!machine_.restorer()) {

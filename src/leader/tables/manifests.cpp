@@ -1,6 +1,7 @@
 #include "leader/tables/manifests.h"
 
 #include <numeric>
+#include <ranges>
 #include <span>
 
 namespace prefixsort {
@@ -56,9 +57,17 @@ StoredVersion load_version(const Records& records, uint64_t job, SharedLayers* s
 
 pb::Plan plan_of(const Records& records, const StoredVersion& version) {
   pb::Plan plan = records.get<pb::Plan>("plan", version.record.id()).value_or(pb::Plan());
-  if (!plan.has_gaps()) return plan;
-  plan.Clear();
-  plan.set_splitters(version.splitters.stored());
+  // Releases up to 0.7.0 stored none.
+  const auto has_estimate = [&](size_t number) { return version.range(number).front_coded_bytes() > 0; };
+  if (plan.has_gaps()) {
+    plan.Clear();
+    plan.set_splitters(version.splitters.stored());
+  } else if (!plan.uses_base() ||
+             std::ranges::none_of(std::views::iota(size_t{0}, version.items()), has_estimate)) {
+    return plan;
+  }
+  plan.clear_weights();
+  plan.clear_front_coded_bytes();
   for (size_t number = 0; number < version.items(); ++number) {
     const uint64_t bytes = version.range(number).front_coded_bytes();
     plan.add_weights(static_cast<uint32_t>(std::min<uint64_t>(bytes >> 8, 1 << 30)) + 1);
@@ -73,19 +82,33 @@ pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVe
     return static_cast<uint64_t>(static_cast<double>(bytes) * static_cast<double>(times) /
                                  std::max(1.0, static_cast<double>(over)));
   };
+  // A plan's weights are rough, and know nothing of removals. So a range that is updated in place is thought
+  // to pack as it did before.
+  const auto estimate_from = [&](const pb::Manifest::Range& before, pb::Manifest::Range& line) {
+    const auto text_bytes = [&](const pb::Manifest::Range& range) {
+      return scaled(range.kept().bytes(), range.distinct_keys(), range.kept().keys());
+    };
+    if (before.front_coded_bytes() == 0 || before.distinct_keys() == 0) return;
+    line.set_front_coded_bytes(
+        std::min(text_bytes(line), scaled(before.front_coded_bytes(), text_bytes(line), text_bytes(before))));
+  };
   if (!plan.has_gaps()) {
     const double weight = std::accumulate(plan.weights().begin(), plan.weights().end(), 0.0);
     for (int at = 0; at < lines.ranges_size(); ++at)
       lines.mutable_ranges(at)->set_front_coded_bytes(
           scaled(plan.front_coded_bytes(), plan.weights(at), weight));
+    const KeyList splitters(plan.splitters());
+    for (const uint64_t number : base != nullptr ? to_ids(plan.updates()) : Ids()) {
+      const std::string from = number == 0 ? "" : splitters.key(number - 1);
+      estimate_from(base->range(base->splitters.ranges_within(from, from).first),
+                    *lines.mutable_ranges(static_cast<int>(number)));
+    }
     return lines;
   }
   std::map<uint64_t, pb::Manifest::Range> taken;
   for (int at = 0; const uint64_t number : to_ids(lines.numbers())) {
     pb::Manifest::Range& line = *lines.mutable_ranges(at++);
-    const pb::Manifest::Range& before = base->range(number);
-    line.set_front_coded_bytes(
-        scaled(before.front_coded_bytes(), line.distinct_keys(), before.distinct_keys()));
+    estimate_from(base->range(number), line);
     taken[number] = std::move(line);
   }
   pb::Manifest layer;

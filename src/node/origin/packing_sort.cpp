@@ -134,6 +134,10 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
     sampler.add(key, weight_bytes);
   };
   SampleSorter sorter(input, options);
+  if (sorter.has_many_repeats()) {
+    sampler.finish();  // which empties it
+    sorter.sample_distinct_keys(sampler.taker());
+  }
   pb::SourceMetadata metadata = describe(sorter.totals());
   metadata.set_front_coded_bytes(sorter.estimate_front_coded_bytes());
   const auto cluster = node.cluster.get();
