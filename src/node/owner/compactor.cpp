@@ -71,9 +71,15 @@ class MergedDeltas {
     members_[name.id()] = std::move(member);
   }
 
+  // Returns whether all that were ever added have been stored.
+  bool flush() {
+    publish();
+    return !has_failed_;
+  }
+
  private:
   void publish() {
-    attempt([&] {
+    has_failed_ |= !attempt([&] {
       while (!members_.empty()) {
         const Draft bundle(store_.draft_path());
         std::vector<pb::FileName> names;
@@ -90,6 +96,7 @@ class MergedDeltas {
   std::pair<uint64_t, uint64_t> group_;  // their job and model
   std::map<uint64_t, Member> members_;
   uint64_t bytes_ = 0;
+  bool has_failed_ = false;
 };
 
 void merge_layers(Store& store, const FileKey& top, bool at_any_size, MergedDeltas* small = nullptr) {
@@ -168,17 +175,18 @@ void Compactor::step() {
 
 bool Compactor::pass() {
   const uint64_t version = node_.store.version();
-  if (version == seen_version_ || steady_ms() < next_plan_ms_) return false;
+  if ((version == seen_version_ && steady_ms() < retry_ms_) || steady_ms() < next_plan_ms_) return false;
   const int64_t began_ms = steady_ms();
   std::vector<Compaction> plan;
   for (const FileKey& base : node_.store.bases())
     std::ranges::copy(plan_compactions(node_.store.stacks_on(base)), std::back_inserter(plan));
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
   std::ranges::sort(plan, {}, [](const Compaction& one) { return std::pair(one.flattens, one.layer); });
-  std::optional<MergedDeltas> merged(node_.store);
+  MergedDeltas merged(node_.store);
   next_plan_ms_ = steady_ms() + (20 * (steady_ms() - began_ms));
   const int64_t stale_ms = std::max(next_plan_ms_, steady_ms() + 1000);
   bool put_off = false;
+  bool has_failed = false;
   for (const Compaction& one : plan) {
     if (commits_waiting > 0 || (!one.is_urgent && node_.tasks.count() > 0)) {
       put_off = true;
@@ -186,12 +194,22 @@ bool Compactor::pass() {
     }
     const auto work = [&] {
       const std::lock_guard turn(one_at_a_time);
-      if (one.flattens) merged.reset();
-      merged ? merge_layers(node_.store, one.layer, false, &*merged) : flatten_layer(node_, one.layer, true);
+      if (!one.flattens) return merge_layers(node_.store, one.layer, false, &merged);
+      merged.flush();
+      flatten_layer(node_, one.layer, true);
     };
-    if (attempt(work) && steady_ms() > stale_ms) return true;
+    const bool is_done = attempt(work);
+    if (is_done && steady_ms() > stale_ms) return true;
+    has_failed |= !is_done;
   }
-  if (!put_off) seen_version_ = version;
+  has_failed |= !merged.flush();
+  if (put_off) return false;
+  seen_version_ = version;
+  // A disk gets room without any change to the store. A slow failure must not keep a core busy.
+  failed_passes_ = has_failed ? failed_passes_ + 1 : 0;
+  const int64_t pause_ms =
+      std::max(int64_t{1000} << std::min(failed_passes_, 5U), 20 * (steady_ms() - began_ms));
+  retry_ms_ = has_failed ? steady_ms() + pause_ms : INT64_MAX;
   return false;
 }
 

@@ -18,7 +18,7 @@ class Compactor {
  public:
   explicit Compactor(NodeContext& node) : node_(node) {}
 
-  // Starts a pass over the store, if that has changed since the last one.
+  // Starts a pass over the store, if that has changed since the last one, or failed work is due again.
   void step();
 
  private:
@@ -28,6 +28,8 @@ class Compactor {
   NodeContext& node_;
   std::atomic<bool> running_ = false;
   uint64_t seen_version_ = 0;
+  unsigned failed_passes_ = 0;  // in a row
+  int64_t retry_ms_ = INT64_MAX;
   int64_t next_plan_ms_ = 0;              // so that planning takes at most a twentieth of a core
   Workers worker_{1, kJobNiceness + 10};  // as the updates, whose deltas it must keep up with
 };

@@ -147,7 +147,7 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
   task.check();
   node.accounts.save(job);  // so the counts of finished work outlive any crash
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
-  node.store.publish(segment.path(), name);
+  node.store.publish(segment.path(), name, {.reads_back = true});
   *outcome.add_receipts() = node.receipt(name);
 }
 

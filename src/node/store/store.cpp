@@ -23,6 +23,10 @@ void refuse_if_open(const pb::FileInfo& info) {
   if (info.source().open()) fail(Fault::kUnreachable, "the source is still being sorted");
 }
 
+bool is_read_directly(const KeyFile& run) {
+  return !run.is_indexed() && BlockReader(run, {}).bypasses_cache();
+}
+
 // Returns false if the name is taken, or the file system has no links.
 bool try_to_link(const Path& from, const Path& to) {
   const DiskCall call(to);
@@ -239,7 +243,12 @@ void Store::sync_source(const pb::FileName& name) {
     sync([&] { run.sync(); });
   }
   for (const auto& write_back : source.write_backs) sync([&] { write_back.get(); });
+  // Its user may delete the input once the job has committed.
+  if (const std::optional<Error> damage = scrub(source.key())) throw Error(*damage);
   try {
+    for (const Path& path : paths_of(source)) {
+      if (is_cache_crowded() || is_read_directly(KeyFile(File::open(path)))) File::open(path).drop_cache();
+    }
     sync_folder(folder_of(name.job()));
     source.info.mutable_source()->set_durable(true);
     source.info.set_runs_digest(source.runs.digest);

@@ -1,4 +1,6 @@
 // How the store learns what its folders hold: at the start, and again while it runs.
+#include <unistd.h>
+
 #include "base/log.h"
 #include "node/store/data_folder.h"
 #include "node/store/store.h"
@@ -29,6 +31,17 @@ void note_stranger(const Path& path) {
   log("file_ignored", "{} has no name that a node gives, and is left as it is", path.string());
 }
 
+// Those beside the stored files, which say whose folder it is and what it has promised.
+void sync_small_files(const Path& folder) {
+  for (const Path& place : {folder, folder / "catalog", folder / "agreed"}) {
+    if (!is_directory(place)) continue;
+    for (const auto& entry : fs::directory_iterator(place)) {
+      if (entry.is_regular_file() && ::access(entry.path().c_str(), R_OK) == 0) File::open(entry).sync();
+    }
+    sync_folder(place);
+  }
+}
+
 }  // namespace
 
 Store::Store(const Path& folder, const std::string& node_name)
@@ -37,6 +50,7 @@ Store::Store(const Path& folder, const std::string& node_name)
       scratch_(folder / "scratch"),
       disk_(folder / "identity"),
       checks_(folder / "checks") {
+  sync_small_files(folder);
   // The folder stays, since a full disk may not give its block back. Behind a link may be others' files.
   if (fs::is_symlink(scratch_)) fs::remove(scratch_);
   make_folder(scratch_);
@@ -142,6 +156,10 @@ void Store::load_file(Stored stored, std::set<Path>& unclaimed_runs) {
     if (error.fault() == Fault::kCorrupt) note_damage(error.what());
     // A disk's error may pass, so it is left to a check.
     if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kDisk) throw;
+  }
+  // Someone may have copied it here a moment ago.
+  if (!stored.is_damaged && !checks_.vouches_for(stored.key(), InodeStatus::of(paths_of(stored)))) {
+    for (const Path& path : paths_of(stored)) File::open(path).sync();
   }
   put(std::move(stored));
 }
