@@ -31,8 +31,9 @@ void verify(ClusterClient& client, const std::string& name) {
        verdict.warnings.empty() ? "" : ", but not all of its copies are there",
        format_count(table.totals().keys(), "key"), format_count(table.parts(), "part"),
        table.totals().digest());
-  tell("  checked {} of whole parts and {} of the spread copy", format_count(verdict.good_copies, "file"),
-       format_count(verdict.good_spread_files));
+  tell("  checked {} of whole parts and {} of the spread copy, in {}",
+       format_count(verdict.good_copies, "file"), format_count(verdict.good_spread_files),
+       format_count(1 + verdict.other_versions, "version"));
 }
 
 void define_verify(CLI::App& program) {

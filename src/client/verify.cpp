@@ -1,11 +1,16 @@
 #include "client/verify.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
+#include <thread>
 
 #include "client/reading/table_cursor.h"
 #include "client/tables.h"
+#include "client/versions.h"
 #include "load/stall_watch.h"
 #include "protocol/ids.h"
+#include "protocol/names.h"
 #include "sorter/crew.h"
 
 namespace prefixsort {
@@ -46,17 +51,26 @@ class PartCheck {
   uint64_t bytes_ = 0;
 };
 
+// The segments that have been read, which versions share. Each has its edges if it had a good copy.
+using ReadSegments = std::map<FileKey, std::optional<Edges>>;
+
+// For one version.
 class Verifier {
  public:
-  Verifier(ClusterClient& client, const std::string& name)
-      : client_(client), table_(client, name, std::nullopt), edges_(table_.ranges()) {
+  Verifier(ClusterClient& client, const std::string& name, ReadSegments& segments)
+      : client_(client), table_(client, name, std::nullopt) {
+    for (size_t range = 0; range < table_.ranges(); ++range) {
+      const auto [segment, is_new] = segments.try_emplace(to_key(table_.range(range).segment()));
+      edges_.push_back(&segment->second);
+      is_new_.push_back(is_new);
+    }
     verdict_.table = table_.summary();
   }
 
   Verdict run(const std::function<void(uint64_t, uint64_t)>& progress) {
     std::atomic<uint64_t> done_bytes = 0;
     Crew().share(table_.ranges(), kThreads, [&](size_t range) {
-      verify_range(range);
+      if (is_new_[range]) verify_range(range);
       progress(done_bytes += table_.range(range).totals().bytes(), verdict_.table.totals().bytes());
     });
     Crew().share(table_.spread_copy().size(), kThreads,
@@ -74,18 +88,40 @@ class Verifier {
     for (const NodeId holder : view.holders()) {
       const auto where = fmt::format("{} on {}", table_.describe(range), client_.node_name(holder));
       record(where, verdict_.good_copies, [&] {
-        check_file(holder, view.segment());
-        edges_[range] = read_copy(range, holder);
+        check_copy(range, holder);
+        *edges_[range] = read_copy(range, holder);
       });
     }
-    if (edges_[range]) return;
+    if (*edges_[range]) return;
     try {
-      edges_[range] = read_copy(range, kNoNode);  // the spread copy, or a rebuilt one
+      *edges_[range] = read_copy(range, kNoNode);  // the spread copy, or a rebuilt one
       const std::lock_guard lock(mutex_);
       ++verdict_.good_copies;
     } catch (const Error& error) {
       const std::lock_guard lock(mutex_);
       (error.fault() == Fault::kCorrupt ? verdict_.damage : verdict_.unread).emplace_back(error.what());
+    }
+  }
+
+  void check_copy(size_t range, NodeId holder) try {
+    check_file(holder, table_.range(range).segment());
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing) await_unlisting(range, holder);
+    throw;
+  }
+
+  // The leader hears of a file that was set aside with its node's next heartbeat. Until then, `ls` would
+  // count a copy that `verify` has just found bad.
+  void await_unlisting(size_t range, NodeId holder) {
+    constexpr int64_t kMostMs = 5'000;
+    for (const int64_t began_ms = steady_ms(); steady_ms() - began_ms < kMostMs && table_.locate(range);) {
+      if (std::ranges::count(table_.range(range).holders(), holder) == 0) return;
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      try {
+        return check_file(holder, table_.range(range).segment());  // it has been repaired in place
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kMissing) return;
+      }
     }
   }
 
@@ -159,8 +195,8 @@ class Verifier {
       totals += to_totals(view.totals());
       parts += view.parts();
       if (range == 0) continue;
-      const std::optional<Edges>& before = edges_[range - 1];
-      const std::optional<Edges>& after = edges_[range];
+      const std::optional<Edges>& before = *edges_[range - 1];
+      const std::optional<Edges>& after = *edges_[range];
       if (before && after && before->last_key >= after->first_key) {
         verdict_.damage.push_back(table_.describe(range) + ": out of order with the part before");
       }
@@ -177,16 +213,51 @@ class Verifier {
 
   ClusterClient& client_;
   OpenTable table_;
-  std::vector<std::optional<Edges>> edges_;  // of each range that had a good copy
+  std::vector<std::optional<Edges>*> edges_;  // by range
+  std::vector<bool> is_new_;
   std::mutex mutex_;
   Verdict verdict_;
 };
+
+std::set<uint64_t> kept_versions(ClusterClient& client, const std::string& table) try {
+  std::set<uint64_t> numbers;
+  for (const pb::VersionList list = list_versions(client, table); const auto& version : list.versions())
+    numbers.insert(version.version());
+  return numbers;
+} catch (const Error& error) {
+  if (error.fault() != Fault::kMissing) throw;
+  return {};  // the table has just been removed
+}
+
+void add_other_version(const Verdict& other, Verdict& all) {
+  ++all.other_versions;
+  all.good_copies += other.good_copies;
+  all.good_spread_files += other.good_spread_files;
+  for (const auto list : {&Verdict::damage, &Verdict::unread, &Verdict::warnings}) {
+    for (const std::string& line : other.*list)
+      (all.*list).push_back(fmt::format("version {}: {}", other.table.version(), line));
+  }
+}
 
 }  // namespace
 
 Verdict verify_table(ClusterClient& client, const std::string& name,
                      const std::function<void(uint64_t, uint64_t)>& progress) {
-  return Verifier(client, name).run(progress);
+  ReadSegments segments;
+  Verdict verdict = Verifier(client, name, segments).run(progress);
+  if (VersionName::parse(name).number != 0) return verdict;
+  const std::string table = verdict.table.name();
+  const std::set<uint64_t> numbers = kept_versions(client, table);
+  for (const uint64_t number : numbers | std::views::reverse) {
+    if (number == verdict.table.version()) continue;
+    try {
+      add_other_version(Verifier(client, fmt::format("{}@{}", table, number), segments).run(progress),
+                        verdict);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing || kept_versions(client, table).contains(number)) throw;
+    }
+  }
+  return verdict;
 }
 
 }  // namespace prefixsort

@@ -79,7 +79,7 @@ class ReadingTest : public InputTest {
 
   std::string damage() {
     ClusterClient client(cluster_);
-    return fmt::to_string(fmt::join(verify_table(client, "t", [](uint64_t, uint64_t) {}).damage, "\n"));
+    return fmt::to_string(fmt::join(verify_table(client, "t@1", [](uint64_t, uint64_t) {}).damage, "\n"));
   }
 
   ClusterFile cluster_;
