@@ -19,7 +19,7 @@ namespace prefixsort {
 //   chunks/ID     Dataset      report/ID     Report
 //   input/ID      JobInput     files/ID      InputFiles
 //   closing/ID    Closing; see closing.h
-//   layer/ID      Manifest; see tables/manifests.h
+//   layer/ID      Manifest; see tables/manifests.h      unread/N  IdSet; see tables/inherited_pins.h
 //   dataset/NAME  the id of the load, as a varint
 //   removals/0    Removals     takedown/REQUEST  Takedown
 //   piece/REQUEST/N  TakedownPiece

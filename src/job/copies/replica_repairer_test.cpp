@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/config/cluster_file.h"
+#include "job/copies/deletion_guard.h"
 #include "job/file_index.h"
 #include "protocol/disk_refusal.h"
 
@@ -205,6 +206,21 @@ TEST_F(ReplicaRepairerTest, ADrainedNodeSendsTheCopyThatItsPartnerCannot) {
   world_.nodes[4].drained = true;
   unreadable_ = kOwner;
   EXPECT_EQ(after_a_minute(), Safety::kMirrored);
+}
+
+TEST_F(ReplicaRepairerTest, TheGuardLetsNoDeletionEndangerARange) {
+  const auto count_allowed = [&](const std::vector<PlacedFile>& files) {
+    DeletionGuard guard(world_, index_, files);
+    if (repairer_) guard.spare_for(*repairer_);
+    return guard.allowed().size();
+  };
+  const pb::FileName& name = segment_.name();
+  EXPECT_EQ(count_allowed({{kOwner, name}, {kOwner, file_name(kJob, pb::KIND_SEGMENT, kAttempt + 1)}}), 1U);
+  index_.add(2, segment_);
+  EXPECT_EQ(count_allowed({{2, name}}), 0U);
+  index_.add(3, segment_);
+  EXPECT_EQ(count_allowed({{2, name}}), 1U);
+  EXPECT_EQ(count_allowed({{2, name}, {3, name}}), 0U);
 }
 
 }  // namespace

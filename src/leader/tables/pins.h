@@ -35,6 +35,8 @@ class Pins {
   void release(uint64_t job) { renewed_ms_.erase(job); }
   bool holds(uint64_t job) const { return renewed_ms_.contains(job); }
   const auto& all() const { return renewed_ms_; }
+  int64_t served_ms() const { return served_ms_; }
+  static int64_t lapse_ms() { return std::max(hastened(kPinMs), 8 * kLeaderStallMs); }
 
   // Call at each turn in which requests are served. Returns whether a pin has lapsed.
   bool age(int64_t now_ms) {
@@ -48,7 +50,6 @@ class Pins {
   bool free_unused() {
     return std::erase_if(renewed_ms_, [](const auto& job) { return job.second.empty(); }) > 0;
   }
-  static int64_t lapse_ms() { return std::max(hastened(kPinMs), 8 * kLeaderStallMs); }
 
   // By job and reader, on the clock of `served_ms_`.
   std::map<uint64_t, std::map<uint64_t, int64_t>> renewed_ms_;

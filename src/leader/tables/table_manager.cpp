@@ -5,6 +5,7 @@
 
 #include "base/haste.h"
 #include "exchange/planning/plan.h"
+#include "job/copies/deletion_guard.h"
 #include "job/versions.h"
 #include "leader/jobs/counting.h"
 
@@ -43,6 +44,11 @@ pb::Report abridged(pb::Report report) {
   return report;
 }
 
+bool is_kept_version(const Records& records, const pb::JobRecord& job) {
+  const pb::Table table = records.table_or_empty(job.spec().table());
+  return std::ranges::count(table.versions(), job.id(), &pb::Table::Version::job) > 0;
+}
+
 // Only a delta says what it rests on, so a lost one may need any segment of an earlier version.
 bool may_rest_on(const pb::JobRecord& version, const pb::JobRecord& other) {
   const bool is_forgotten = other.submitted_unix_ms() == 0;
@@ -53,7 +59,7 @@ bool may_rest_on(const pb::JobRecord& version, const pb::JobRecord& other) {
 
 }  // namespace
 
-// Pins live in the leader's memory, so a new leader gives all readers time to renew theirs.
+// Pins live in the leader's memory, so a new leader gives all loaders time to renew theirs.
 TableManager::TableManager(LeaderContext& context)
     : context_(context),
       rebalancer_(context.world, context.files,
@@ -73,9 +79,6 @@ TableManager::TableManager(LeaderContext& context)
                          return std::ranges::all_of(
                              kept_, [](auto& one) { return one.second.repairer.health().not_apart == 0; });
                        }}) {
-  for (const std::string_view kind : {"manifest", "chunks"}) {
-    for (const uint64_t job : context.records.jobs_with(kind)) pin(job);
-  }
   for (const auto& [job, record] : context.records.jobs()) {
     if (record.state() == pb::JOB_LOADING) pin(job);
   }
@@ -130,7 +133,11 @@ std::vector<ReplicaRepairer*> TableManager::inputs_of(const pb::JobRecord& job) 
 }
 
 void TableManager::remove(uint64_t job, const std::vector<PlacedFile>& files) {
-  context_.inventories.remove(files, clearing_charge(context_.records.job(job)));
+  DeletionGuard guard(context_.world, context_.files, files);
+  for (auto& [version, entry] : kept_) guard.spare_for(entry.repairer);
+  for (const FileKey& file : guard.spared())
+    context_.host.log("deletion_refused", "{} would be left with too few copies", describe(to_name(file)));
+  context_.inventories.remove(guard.allowed(), clearing_charge(context_.records.job(job)));
 }
 
 void TableManager::advance(int64_t now_ms, Jobs jobs) {
@@ -159,6 +166,7 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   // After the last write that could drop a version.
   for (const auto& [job, ago_ms] : context_.records.term().take_opened()) {
     if (context_.records.has("manifest", job)) pins_.renew_as_of(job, ago_ms);
+    inherited_pins_.note_reader(job);
   }
   const RepairLevel most = settled ? RepairLevel::kFull : RepairLevel::kReadable;
   std::set<uint64_t> needed = jobs_.open;
@@ -172,7 +180,7 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
       tend(kept(load), most, now_ms);
     }
   }
-  // What an accepted job reads stays as safe as a table, whether it has a name or not.
+  // What an accepted job or a client reads stays as safe as a table, whether it has a name or not.
   const RepairLevel safe = std::min(most, RepairLevel::kSafe);
   std::erase_if(uploads_, [&](const auto& entry) {
     return !jobs_.open.contains(entry.first) || upload(entry.first) == nullptr;
@@ -184,9 +192,10 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
     if (needed.insert(job).second && is_stored(job))
       tend(kept(job), jobs_.updated.contains(job) && settled ? RepairLevel::kWhole : safe, now_ms);
   }
+  inherited_pins_.save(needed);
   for (const auto& [job, at_ms] : pins_.all()) {
     for (const uint64_t held : context_.records.loads_in(job)) {
-      if (needed.insert(held).second && has(held)) tend(kept(held), RepairLevel::kReadable, now_ms);
+      if (needed.insert(held).second && has(held)) tend(kept(held), safe, now_ms);
     }
   }
   salvage_layers();
@@ -396,6 +405,11 @@ void TableManager::name_lost_files(Kept& entry) {
   if (!context_.registry.complete()) return;
   const uint64_t lost = entry.repairer.health().unreadable;
   if (std::exchange(entry.lost_items, lost) >= lost) return;
+  // Nobody needs to restore a version that only a reader still holds.
+  if (const pb::JobRecord& job = entry.repairer.subject().record; entry.repairer.subject().is_table() &&
+                                                                  !jobs_.read.contains(job.id()) &&
+                                                                  !is_kept_version(context_.records, job))
+    return;
   for (size_t item = 0; item < entry.repairer.items(); ++item) {
     if (entry.repairer.assess(item).safety != Safety::kLost) continue;
     context_.host.log("file_lost", "no node has a sound {}; put it back from a backup",
@@ -431,8 +445,7 @@ bool TableManager::is_tidying(uint64_t job) const {
 pb::MirrorState TableManager::mirror_state(const pb::JobRecord& job) {
   if (job.state() != pb::JOB_COMMITTED) return pb::MIRROR_STATE_NONE;
   if (mirror_state_at_commit(job) != pb::MIRROR_STATE_RUNNING) return mirror_state_at_commit(job);
-  const pb::Table table = context_.records.table_or_empty(job.spec().table());
-  if (std::ranges::count(table.versions(), job.id(), &pb::Table::Version::job) > 0) {
+  if (is_kept_version(context_.records, job)) {
     return kept(job.id()).mirror_recorded ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_RUNNING;
   }
   const auto [known, fresh] = was_mirrored_.try_emplace(job.id());
@@ -463,7 +476,7 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   }
   std::set<uint64_t> layers;
   for (const uint64_t job : context_.records.jobs_with("manifest")) {
-    if (dead(job) || context_.records.job(job).base_job() == 0) continue;
+    if (dead(job)) continue;
     for (const Manifest::Layer& layer : repairer(job).subject().manifest.layers()) layers.insert(layer.job);
   }
   keep_needed_layers(context_.records, layers, dead, change);
@@ -493,8 +506,7 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
 
 bool TableManager::is_shared_at_risk(uint64_t job) {
   return std::ranges::any_of(live_versions_, [&](uint64_t version) {
-    return context_.records.job(version).base_job() != 0 && repairer(version).subject().files.contains(job) &&
-           repairer(version).health().at_risk > 0;
+    return repairer(version).subject().files.contains(job) && repairer(version).health().at_risk > 0;
   });
 }
 
@@ -506,8 +518,8 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     shared_segments_.clear();
     swept_.clear();
     for (const uint64_t job : live_versions_) {
-      if (context_.records.job(job).base_job() == 0) continue;
       const StoredVersion& version = repairer(job).subject();
+      if (version.files.size() == 1) continue;  // all are its own
       for (int range = 0; range < version.manifest.ranges_size(); ++range) {
         const pb::Manifest::Range& line = version.range(range);
         if (line.job() != 0) shared_segments_[line.job()].insert(line.attempt());

@@ -9,6 +9,7 @@
 #include "job/copies/rebalancer.h"
 #include "job/copies/replica_repairer.h"
 #include "leader/context.h"
+#include "leader/tables/inherited_pins.h"
 #include "leader/tables/manifests.h"
 #include "leader/tables/pins.h"
 
@@ -29,7 +30,10 @@ class TableManager {
   };
   void advance(int64_t now_ms, Jobs jobs);
 
-  void pin(uint64_t job, uint64_t reader = 0) { pins_.renew(job, reader); }
+  void pin(uint64_t job, uint64_t reader = 0) {
+    pins_.renew(job, reader);
+    has_work_ |= inherited_pins_.note_reader(job);
+  }
   void close(uint64_t reader) { has_work_ |= pins_.close(reader); }
   void pin_briefly(uint64_t job) { pins_.renew_briefly(job); }
   void unpin(uint64_t job) {
@@ -95,6 +99,7 @@ class TableManager {
   std::map<uint64_t, Kept> uploads_;
   SharedLayers layers_;
   Pins pins_;
+  InheritedPins inherited_pins_{context_.records, pins_};
   std::map<uint64_t, bool> was_mirrored_;  // of replaced tables, so that listing jobs reads no reports
   bool may_drop_versions_ = true;          // a mirror has ended since the last look
   Jobs jobs_;

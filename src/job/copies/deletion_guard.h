@@ -1,0 +1,27 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "job/copies/replica_repairer.h"
+
+namespace prefixsort {
+
+// The last check of files that are about to be deleted, whoever chose them: none that a version or dataset
+// names may be left on under two machines. It turns a wrong choice into a leak.
+class DeletionGuard {
+ public:
+  DeletionGuard(const World& world, const FileIndex& index, const std::vector<PlacedFile>& doomed);
+
+  // For each version and dataset that is in use.
+  void spare_for(ReplicaRepairer& user);
+  const std::set<FileKey>& spared() const { return spared_; }
+  std::vector<PlacedFile> allowed() const;
+
+ private:
+  const std::vector<PlacedFile>& doomed_;
+  boost::unordered_flat_map<FileKey, size_t> machines_left_;  // only where that is under two
+  std::set<uint64_t> jobs_;                                   // of those files
+  std::set<FileKey> spared_;
+};
+
+}  // namespace prefixsort
