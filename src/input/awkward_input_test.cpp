@@ -56,7 +56,8 @@ TEST_F(AwkwardInputTest, LongListsMayHaveAnyLineEnds) {
 }
 
 TEST_F(AwkwardInputTest, OtherContainersAreRefused) {
-  for (const std::string& start : {"Obj\x01\x04\x16"s, "!<arch>\n"s, "SEQ\x06"s, "ARROW1\0\0"s})
+  for (const std::string& start :
+       {"Obj\x01\x04\x16"s, "!<arch>\n"s, "SEQ\x06"s, "-----BEGIN PRIVATE KEY-----\n"s, "ARROW1\0\0"s})
     expect_refusal("not lines of keys", [&] { read(start + "more\n"); });
 }
 

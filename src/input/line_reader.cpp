@@ -183,7 +183,7 @@ class SharedPieces {
       : pieces_(std::move(pieces)), options_(std::move(options)) {
     if (!options_.take_header) return;
     options_.take_header = [this, unguarded = std::move(options_.take_header)](std::string_view line) {
-      const std::lock_guard lock(mutex_);
+      const std::lock_guard lock(headers_mutex_);
       unguarded(line);
     };
   }
@@ -218,6 +218,8 @@ class SharedPieces {
 
  private:
   std::mutex mutex_;
+  std::mutex
+      headers_mutex_;   // the other is held while a pipe is opened, which may wait for this one to be read
   InputPieces pieces_;  // null after the last
   std::optional<InputPiece> waiting_;
   std::shared_ptr<CutPiece> cutting_;

@@ -55,6 +55,12 @@ Path draft_name_in(const Path& folder) {
   return folder / fmt::format(".prefixsort-{}-{}.tmp", ::getpid(), unix_ms());
 }
 
+// A folder that may be written but not read cannot be opened.
+void sync_name_of(const File& file, const Path& folder) {
+  if (::faccessat(AT_FDCWD, folder.c_str(), R_OK, AT_EACCESS) == 0) return sync_folder(folder);
+  if (::syncfs(file.descriptor()) != 0) fail_to_write(file.path());
+}
+
 // Puts off requests to end the process. A mask would only pass them to another thread.
 class DeferredSignals {
  public:
@@ -129,7 +135,7 @@ void OutputFile::copy_to_open_file() {
   if (is_input_) file_.sync();
   const DeferredSignals deferred;
   name_draft();
-  if (is_input_) sync_folder(draft_folder_);
+  if (is_input_) sync_name_of(file_, draft_folder_);
   try {
     for (uint64_t at = 0; at < bytes; at += kWindowBytes)
       open_file_.write_at(at, file_.read_at(at, std::min(kWindowBytes, bytes - at)));
@@ -237,6 +243,7 @@ void OutputFile::commit() {
   name_draft();
   if (::rename(draft_name_.c_str(), target_.c_str()) != 0) fail_to_replace(file_.path());
   draft_name_.clear();
+  if (is_input_) sync_name_of(file_, draft_folder_);
 }
 
 }  // namespace prefixsort

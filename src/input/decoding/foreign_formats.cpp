@@ -225,6 +225,9 @@ bool is_text(std::string_view bytes) {
 void refuse_binary_format(std::string_view head, std::string_view name) {
   if (const std::string_view format = packed_format(head); !format.empty())
     fail(Fault::kBadInput, "{} holds {}, not lines of keys; unpack it first", name, format);
+  // The key of the cluster's authority may lie anywhere, and no token may have it copied into a table.
+  if (head.starts_with("-----BEGIN ") && contains(head, "PRIVATE KEY-----"))
+    fail(Fault::kBadInput, "{} holds a private key, not lines of keys; narrow the pattern", name);
   for (const WideEncoding& encoding : kWideEncodings) {
     if (is_wide_text(head, encoding))
       fail(Fault::kBadInput, "{} is text in {}; save it as UTF-8, or convert it with `iconv -f {} -t UTF-8`",

@@ -1,0 +1,41 @@
+"""A running node is being drained, without --retire, when the leader's machine is restarted as planned. The
+drained node is a second late to answer the new leader, which is well within the 4 s that a node is given. It
+must not be taken for down and retired. In the control it is late just the same, but the leader stays."""
+
+import signal
+import time
+
+from cases.rig.basics import ROOT, until
+from cases.rig.hosts import HostCluster
+from cases.rig.inputs import url_lines, write
+
+
+def show(control):
+    c = HostCluster(5)
+    for machine in range(5):
+        write(f"in/n{machine}", url_lines(f"host{machine}-", 40_000))
+    night = ("submit", "t", "--local", ROOT + "/in/{node}", "--mirror", "before-commit")
+    c.must(*night)
+    leader, members = c.leader_number(), [one["machine"] for one in c.config()["etcd"]]
+    node = next(one for one in range(5) if one != leader and f"m{one}" not in members)
+    # A slow reader of the last version makes the drain last, as much data would.
+    reader = c.spawn("cat", "t")
+    reader.stdout.readline()
+    c.must(*night, "--from-scratch", "--keep", 1)
+    drain = c.spawn_for_text("cluster", "drain", f"n{node}")
+    until(lambda: c.config()["nodes"][node]["drained"], "the drain to begin")
+    time.sleep(2)
+    assert drain.poll() is None, "the drain had ended"
+
+    c.processes[node].send_signal(signal.SIGSTOP)
+    if not control:
+        c.stop(leader)
+        c.start(leader)
+    time.sleep(1)
+    c.processes[node].send_signal(signal.SIGCONT)
+    reader.kill()
+    said = drain.communicate(timeout=120)[0].strip()
+    c.ready()
+    status, _, told = c.attempt(*night)
+    saw = f"drain exits {drain.returncode}: {said[-350:]}; the next night exits {status}: {told[:200]}"
+    return c.config()["nodes"][node]["retired"] or status != 0, saw
