@@ -271,3 +271,28 @@ def test_an_export_cut_short_while_it_publishes_is_marked_and_can_be_finished(si
     site.cluster.run("export", "keys", *target)
     assert sum("partNumber" in path and "/cdx-" in path for _, path, _ in site.proxy.requests) == 1
     site.check("s3", "cut", "--format", "zipnum")
+
+
+def test_a_views_export_is_finished_as_it_was_begun_unless_keys_were_taken_down_since(site):
+    cluster, export = site.cluster, ["both", f"{ROOT}/view", "--parts", 2]
+    cluster.run("submit", "nightly", stdin=b"a\nb\n")
+    cluster.run("append", "live", stdin=b"c\n")
+    cluster.run("view", "create", "both", "nightly", "live")
+
+    def refuse_the_last_file(request):
+        if request.command == "POST" and "uploadId" in request.path and "part-00001" in request.path:
+            request.headers.replace_header("Authorization", "none")
+
+    for name in "view", "hidden":
+        site.proxy.meddle = refuse_the_last_file
+        failure(site, "both", f"{ROOT}/{name}", "--parts", 2)
+    site.proxy.reset()
+    cluster.run("append", "live", stdin=b"d\n")
+    assert "is not an empty folder" in failure(site, *export, "--format", "gzip")
+    assert b"as it was at an earlier try" in cluster.run("export", *export).stderr
+    files = site.files("s3", "view")
+    assert files["part-00000.txt"] + files["part-00001.txt"] + files["_SUCCESS"] == b"a\nb\nc\n"
+    assert not site.drafts("s3", "view")
+    assert "is not an empty folder" in failure(site, *export)
+    cluster.run("takedown", "add", "live", "--prefix", "c")
+    assert "is not an empty folder" in failure(site, "both", f"{ROOT}/hidden", "--parts", 2)

@@ -39,9 +39,12 @@ void run_export(ClusterClient& client, const ExportArguments& arguments) {
   ExportOptions options{arguments.dir, formats().at(arguments.format), arguments.parts, progress};
   const bool to_s3 = is_s3_url(arguments.dir);
   if (arguments.shared && !to_s3) options.dir = resolve_target(options.dir);
-  const auto [parts, kept] =
+  const auto [parts, kept, is_earlier_try] =
       arguments.shared || to_s3 ? export_on_nodes(table, options) : export_table(table, options);
   bar.clear();
+  if (is_earlier_try)
+    return tell("exported {} to {}, as it was at an earlier try whose files had begun to appear",
+                arguments.table, arguments.dir);
   std::string_view less = table.head().taken_down().empty() ? "" : ", less any that are taken down,";
   if (table.is_view()) less = ", less any that its tables share or that are taken down,";
   tell("exported {} to {}: {}{} in {}{}, {}", arguments.table, arguments.dir,

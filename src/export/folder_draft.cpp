@@ -36,18 +36,14 @@ class FolderDraft final : public SharedDraft {
 
   std::set<std::string> begin() const override {
     const DiskCall call(Storage::kOutput);
+    if (fs::exists(notes()) && is_published()) return list_with_notes(target_);
     check_replaceable(target_);
     if (!fs::exists(files())) fs::remove_all(gates());
     for (const Path& folder : {partial(), files(), notes()}) {
       make_folder(folder);
       take_access_of(target_, folder);
     }
-    std::set<std::string> names;
-    for (const Path& folder : {files(), notes()}) {
-      for (const fs::directory_entry& entry : fs::directory_iterator(folder))
-        names.insert(entry.path().filename());
-    }
-    return names;
+    return list_with_notes(files());
   }
 
   void publish(const std::vector<std::string>& names) const override {
@@ -82,6 +78,15 @@ class FolderDraft final : public SharedDraft {
   Path notes() const { return folder_ / "notes"; }
   Path gates() const { return folder_ / "gates"; }
   Path partial() const { return folder_ / "partial"; }
+
+  std::set<std::string> list_with_notes(const Path& parts) const {
+    std::set<std::string> names;
+    for (const Path& folder : {parts, notes()}) {
+      for (const fs::directory_entry& entry : fs::directory_iterator(folder))
+        names.insert(entry.path().filename());
+    }
+    return names;
+  }
 
   // Only `begin` makes the folders, so a node that has other storage under this path finds none.
   std::unique_ptr<Output> create_at(const Path& path) const {

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::string_view kUploadSuffix = ".upload";
 constexpr const char* kSuccessFile = "_SUCCESS";  // as Hadoop and Spark write it
+constexpr const char* kFilesNote = "files";       // their names, once all are there
 constexpr size_t kRequestsAtOnce = 16;
 
 class S3Draft final : public SharedDraft {
@@ -49,7 +50,6 @@ class S3Draft final : public SharedDraft {
   }
 
   std::set<std::string> begin() const override {
-    if (is_published()) refuse_occupied(target_.text());
     check_vacant_or_ours();
     std::vector<std::string> names;
     for (const S3Url& url : list_all(note(""))) names.push_back(url.key.substr(note("").key.size()));
@@ -67,6 +67,7 @@ class S3Draft final : public SharedDraft {
   // an upload too, which `clear` aborts, so a node that was paused here cannot write it once another has.
   void publish(const std::vector<std::string>& names) const override {
     check_vacant_or_ours();
+    put_object(note(kFilesNote), fmt::to_string(fmt::join(names, "\n")));
     put_object_once(target_ + kIdFile, id_, drafts_);
     S3Upload marker = S3Upload::start(target_ + kSuccessFile);
     try {
@@ -85,6 +86,17 @@ class S3Draft final : public SharedDraft {
   }
 
   bool is_published() const override { return find_object(target_ + kSuccessFile) && is_ours(); }
+
+  std::optional<EarlierTry> find_earlier_try() const override {
+    const std::optional<std::string> id = get_object(target_ + kIdFile);
+    if (!id || id == id_ || id->size() != id_.size() || !id->starts_with(id_.substr(0, id_.size() / 2)))
+      return std::nullopt;
+    auto draft = std::make_unique<S3Draft>(*this);
+    draft->id_ = *id;
+    if (!find_object(draft->note(kFilesNote))) return std::nullopt;
+    std::vector<std::string> files = draft->read_lines(kFilesNote);
+    return EarlierTry{std::move(draft), std::move(files)};
+  }
 
   void clear() const override {
     const std::vector<S3Url> notes = list_all(drafts_);
@@ -110,13 +122,18 @@ class S3Draft final : public SharedDraft {
     if (!vacant && !is_ours()) refuse_occupied(target_.text());
   }
 
+  std::vector<std::string> read_lines(const std::string& name) const {
+    const InputFile file = open_note(name);
+    std::istringstream text(file.read_at(0, file.size()));
+    std::vector<std::string> lines;
+    for (std::string line; std::getline(text, line);) lines.push_back(line);
+    if (lines.empty()) fail(Fault::kFailed, "{} is empty", note(name).text());
+    return lines;
+  }
+
   S3Upload noted_upload(const std::string& name) const {
-    const InputFile file = open_note(name + std::string(kUploadSuffix));
-    std::istringstream lines(file.read_at(0, file.size()));
-    S3Upload upload{target_ + name};
-    std::getline(lines, upload.id);
-    for (std::string etag; std::getline(lines, etag);) upload.etags.push_back(etag);
-    return upload;
+    const std::vector<std::string> lines = read_lines(name + std::string(kUploadSuffix));
+    return {target_ + name, lines.front(), {lines.begin() + 1, lines.end()}};
   }
 
   S3Url target_;

@@ -10,7 +10,8 @@ namespace prefixsort {
 
 // A draft on shared storage, which many nodes write, and which outlives them so that an export can resume.
 // It lies beside its target. Its id stands for the content: whoever writes a file for it writes the same
-// bytes.
+// bytes. Ids with the same upper half are tries of one command, on a view whose tables have changed between
+// them.
 class SharedDraft : public ExportDraft {
  public:
   // For a target in S3.
@@ -25,11 +26,18 @@ class SharedDraft : public ExportDraft {
   // The folder or prefix that has all drafts for the target, without links and ended by a slash.
   static std::string drafts_of(const std::string& target);
 
-  // Throws unless the target is vacant. Returns the names of the files and notes that are finished already.
+  // Throws unless the target is vacant or this draft's own. Returns the names of the files and notes that are
+  // finished already.
   virtual std::set<std::string> begin() const = 0;
   // Makes the files appear at the target. After a failure it may be called again.
   virtual void publish(const std::vector<std::string>& files) const = 0;
   virtual bool is_published() const = 0;
+  // Another try of this command that has begun to publish, so that only it can be finished.
+  struct EarlierTry {
+    std::unique_ptr<SharedDraft> draft;
+    std::vector<std::string> files;
+  };
+  virtual std::optional<EarlierTry> find_earlier_try() const { return std::nullopt; }
   // Removes all drafts for the target.
   virtual void clear() const = 0;
 

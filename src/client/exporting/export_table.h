@@ -16,7 +16,8 @@ struct ExportOptions {
 
 struct Exported {
   uint64_t parts = 0;
-  uint64_t kept_parts = 0;  // of an earlier try
+  uint64_t kept_parts = 0;      // of an earlier try
+  bool is_earlier_try = false;  // it has only finished one, which has the view as it was then
 };
 
 // Writes a folder of this client's that appears whole, and only if its keys add up to the table.

@@ -21,6 +21,13 @@ uint64_t id_of(const pb::TableSummary& table, const pb::ExportStep& step,
   return id;
 }
 
+// A view has no version to name, so its id also tells the tries of one command: see export/shared_draft.h.
+uint64_t with_command(uint64_t id, const pb::TableSummary& view, const ExportOptions& options) {
+  const std::string command =
+      fmt::format("{} {} {}", view.name(), static_cast<int>(options.format), options.parts.value_or(0));
+  return checksum(command, view.takedowns()) << 32U | id >> 32U;
+}
+
 pb::TableView describe_table(const OpenTable& table, const Slices& slices) {
   pb::TableView view;
   *view.mutable_summary() = table.summary();
@@ -60,7 +67,8 @@ Exported write_and_publish(TableSet& tables, const ExportOptions& options,
   common.mutable_export_step()->set_target(options.dir);
   common.mutable_export_step()->set_format(static_cast<uint32_t>(options.format));
   common.mutable_export_step()->set_parts(parts.size());
-  common.mutable_export_step()->set_id(id_of(tables.summary(), common.export_step(), parts));
+  const uint64_t id = id_of(tables.summary(), common.export_step(), parts);
+  common.mutable_export_step()->set_id(tables.is_view() ? with_command(id, tables.summary(), options) : id);
   NodeWork work(tables.head().client(), slots_per_node);
   *common.mutable_export_step()->mutable_root() = admit_by_identity(work, options.dir);
 
@@ -85,7 +93,7 @@ Exported write_and_publish(TableSet& tables, const ExportOptions& options,
     work.run(left, write_request, [&](const std::string&) {
       options.progress(tables.summary().totals().bytes() / parts.size() * ++done);
     });
-    work.run_one(publish);
+    if (!parse<pb::IdSet>(work.run_one(publish)).stretches().empty()) return {.is_earlier_try = true};
   } catch (const Error& error) {
     if (error.fault() == Fault::kBadInput) throw;
     fail(error.fault(), "{}. The same command resumes the export", error.what());

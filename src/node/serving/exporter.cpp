@@ -1,10 +1,13 @@
 #include "node/serving/exporter.h"
 
+#include <numeric>
+
 #include "backup/chain.h"
 #include "backup/index.h"
 #include "backup/write_span.h"
 #include "base/disk_call.h"
 #include "base/log.h"
+#include "export/draft_folder.h"
 #include "export/shared_draft.h"
 #include "node/serving/root_steps.h"
 #include "protocol/ids.h"
@@ -39,6 +42,7 @@ Ids begin(const SharedDraft& draft, const pb::ExportStep& step) {
         (format_of(step) != ExportFormat::kZipNum || names.contains(rows_name(name))))
       finished.push_back(number);
   }
+  if (finished.size() < step.parts() && draft.is_published()) refuse_occupied(step.target());
   return finished;
 }
 
@@ -74,13 +78,16 @@ void check_and_publish(const SharedDraft& draft, const pb::ExportStep& step) {
   draft.publish(files);
 }
 
-// Another node may have done it, before or meanwhile, without the client hearing so.
-void publish(const SharedDraft& draft, const pb::ExportStep& step) {
+// Another node may have done it, before or meanwhile, without the client hearing so. If the client has gone,
+// the notes stay, and show its next try that the target is its own.
+void publish(const SharedDraft& draft, const std::function<void()>& try_to_publish,
+             const std::function<void()>& check_client) {
   try {
-    if (!draft.is_published()) check_and_publish(draft, step);
+    if (!draft.is_published()) try_to_publish();
   } catch (const std::exception&) {
     if (!draft.is_published()) throw;
   }
+  check_client();
   try {
     draft.clear();
   } catch (const std::exception& error) {
@@ -133,9 +140,16 @@ pb::IdSet Exporter::run(const Roots& roots, const pb::ExportStep& step, const st
     for (const pb::RangeView& range : table.ranges()) text_bytes += range.totals().bytes();
   const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()), roots,
                                        {node_.store.scratch(), text_bytes});
+  // Both steps then answer that no part is needed.
+  if (const auto earlier = step.has_part() ? std::nullopt : draft->find_earlier_try()) {
+    if (step.has_publish()) publish(*earlier->draft, [&] { earlier->draft->publish(earlier->files); }, check);
+    Ids all(step.parts());
+    std::iota(all.begin(), all.end(), 0);
+    return to_id_set(all);
+  }
   if (step.has_begin()) return to_id_set(begin(*draft, step));
   if (step.has_part()) write(*client(), *draft, step, check);
-  if (step.has_publish()) publish(*draft, step);
+  if (step.has_publish()) publish(*draft, [&] { check_and_publish(*draft, step); }, check);
   return {};
 }
 
