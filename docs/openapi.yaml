@@ -326,6 +326,7 @@ paths:
         - {name: keep, in: query, description: Backups; by default all, schema: {type: integer, minimum: 1}}
         - {name: from_scratch, in: query, schema: {type: boolean}}
         - {name: verify, in: query, schema: {type: boolean}}
+        - {name: quick, in: query, schema: {type: boolean}}
       responses:
         "200":
           description: The backup
@@ -349,7 +350,7 @@ paths:
         {$ref: "#/components/parameters/if_version"}, {$ref: "#/components/parameters/If-Match"}, {$ref: "#/components/parameters/If-None-Match"}]
       responses:
         "202":
-          description: The takedowns are added, and the job is accepted
+          description: The job is accepted. Its commit adds the takedowns
           content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/views:
@@ -555,7 +556,8 @@ components:
       required: [backup, version, job, made_unix_ms, keys, bytes, stored_bytes, added_bytes]
       properties:
         job: {$ref: "#/components/schemas/JobId"}
-        warning: {type: string, description: Of damage to earlier backups}
+        warning: {type: string, description: "Of damage to earlier backups, files that were left, or takedowns that the cluster does not know"}
+        unread_bytes: {type: integer, description: Of old files that a quick backup has trusted}
       additionalProperties: {type: integer}
     View:
       type: object

@@ -211,6 +211,23 @@ def test_the_newest_takedowns_hide_keys_of_any_version_and_the_keys_stay_stored(
     assert story.first.run("cat", "twin").stdout == story.first.run("cat", story.name).stdout
 
 
+def test_restored_appends_are_guarded_but_a_second_site_follows(story):
+    story.back_up()
+    story.restore()
+    for _ in range(2):
+        story.night("append")
+        story.back_up()
+        assert story.restore() == story.text()
+    story.second.run("merge", story.name, stdin=b"merged\n")
+    earlier = ["restore", story.name, story.place, "--backup", 2]
+    for words in (earlier, ["rollback", story.name, 2], ["submit", story.name, "/dev/null"]):
+        assert "--discard-appended" in story.refusal(*words)
+    story.second.run("rollback", story.name)
+    story.submit("--discard-appended")
+    story.back_up()
+    assert story.restore() == story.text()
+
+
 def test_a_restore_that_a_guard_refuses_changes_nothing(story):
     story.first.run("takedown", "add", story.name, "--prefix", "zz")
     story.back_up()

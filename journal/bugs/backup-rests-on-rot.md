@@ -10,4 +10,4 @@ A tester, a model, found it.
 
 **Test.** The case `backup-rests-on-rot`, and `test_damage_that_the_store_does_not_show_is_mended`.
 
-**Cost.** Each backup now reads all files that it needs, about one copy of the table.
+**Cost.** Each backup reads about one copy of the table. On MinIO, with 1.69 MB in 20 spans, a night of 1% made 49 GETs of 1,703,848 bytes, where release 0.8.0 made 7 of 15,382. The next night, `--quick` made 32 of 81,408. Each figure is of one run.

@@ -6,7 +6,7 @@ A tester, a model, found it.
 
 **Cause.** `make_folder` syncs only what it makes itself.
 
-**Fix.** The mark that starts each backup and each export by nodes now syncs every folder from there up to the output root. The name of an output root that a dying node has just made is still left to the file system, since nodes may have no right to open the folder above it.
+**Fix.** The mark that starts each backup and each export by nodes now syncs every folder from there up to the output root. A new output root's own name is synced too, if the nodes could have made it.
 
 **Test.** The case `blackout-takes-whole-backup-place`.
 

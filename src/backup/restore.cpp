@@ -7,7 +7,6 @@
 #include "client/jobs.h"
 #include "client/reading/open_table.h"
 #include "client/takedowns.h"
-#include "job/versions.h"
 
 namespace prefixsort {
 namespace {
@@ -60,22 +59,6 @@ pb::Plan plan_restore(const pb::BackupSpans& spans) {
   return plan;
 }
 
-uint64_t count_keys(ClusterClient& client, const std::string& table) try {
-  pb::Request request;
-  request.mutable_open_table()->set_name(table);
-  return client.ask<pb::TableView>(request).summary().totals().keys();
-} catch (const Error& error) {
-  if (error.fault() != Fault::kMissing) throw;
-  return 0;
-}
-
-void add_takedowns(ClusterClient& client, const std::string& table, const pb::TakedownList& list) try {
-  add_missing_takedowns(client, table, list);
-} catch (const Error& error) {
-  if (error.fault() != Fault::kBadInput) throw;
-  fail(error.fault(), "the backup's takedowns need a larger --memory on the nodes: {}", error.what());
-}
-
 // Otherwise it begins the load, unless that is 0.
 bool is_repeat(ClusterClient& client, uint64_t load, const pb::JobSpec& spec, const RestoreOptions& options) {
   const uint64_t job = begin_load(client, load, spec);
@@ -114,13 +97,12 @@ pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const Restor
   options.announce(spec.backup());
   const Pin pin(client, submit.job());
   try {
-    if (!contents.takedowns().takedowns().empty()) {
-      check_shrinkage(spec, count_keys(client, spec.table()), totals.keys);
-      add_takedowns(client, spec.table(), contents.takedowns());
-    }
+    *submit.mutable_plan()->mutable_takedowns() =
+        stage_missing_takedowns(client, spec.table(), contents.takedowns(), submit.job()).takedowns();
   } catch (const Error& error) {
     fail_load(client, submit.job(), error);
-    throw;
+    if (error.fault() != Fault::kBadInput) throw;
+    fail(error.fault(), "the backup's takedowns need a larger --memory on the nodes: {}", error.what());
   }
   return submit;
 }

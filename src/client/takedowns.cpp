@@ -25,7 +25,7 @@ pb::TakedownList ask(ClusterClient& client, const std::string& table, const Perm
 }
 
 void send_pieces(ClusterClient& client, const std::string& table, const Permitted& permitted,
-                 pb::Takedown& takedown) {
+                 pb::Takedown& takedown, uint64_t job = 0) {
   const std::string bytes = takedown.hidden().SerializeAsString();
   const uint64_t listed_bytes = HiddenKeys(takedown.hidden()).listed_bytes();
   takedown.clear_hidden();
@@ -35,6 +35,7 @@ void send_pieces(ClusterClient& client, const std::string& table, const Permitte
     request.mutable_piece()->set_number(takedown.pieces());
     request.mutable_piece()->set_bytes(bytes.substr(at, kPieceBytes));
     if (at == 0) {
+      request.mutable_piece()->set_job(job);
       request.mutable_piece()->set_whole_bytes(bytes.size());
       request.mutable_piece()->set_listed_bytes(listed_bytes);
     }
@@ -56,6 +57,34 @@ pb::Takedown add(ClusterClient& client, const std::string& table, pb::Takedown a
   takedown.set_request(random_id());
   if (takedown.hidden().ByteSizeLong() > kPieceBytes) send_pieces(client, table, permitted, takedown);
   return find(ask(client, table, permitted, request), takedown.request(), &pb::Takedown::request);
+}
+
+// Leaves out the keys and prefixes that `others` list, and the takedowns that have no further ones.
+pb::TakedownList without_listed(const pb::TakedownList& list, const pb::TakedownList& others) {
+  using Part = KeyList HiddenKeys::*;
+  const auto gather = [](const pb::Takedown& takedown, Part part, const std::set<std::string>& left_out) {
+    std::set<std::string> keys;
+    const HiddenKeys hidden(takedown.hidden());
+    for (KeyList::Cursor cursor(hidden.*part); cursor.next();)
+      if (std::string key(cursor.entry().key); !left_out.contains(key)) keys.insert(std::move(key));
+    return keys;
+  };
+  std::set<std::string> their_keys;
+  std::set<std::string> their_prefixes;
+  for (const pb::Takedown& other : others.takedowns()) {
+    their_keys.merge(gather(other, &HiddenKeys::keys, {}));
+    their_prefixes.merge(gather(other, &HiddenKeys::prefixes, {}));
+  }
+  pb::TakedownList rest;
+  for (const pb::Takedown& takedown : list.takedowns()) {
+    const auto keys = gather(takedown, &HiddenKeys::keys, their_keys);
+    const auto prefixes = gather(takedown, &HiddenKeys::prefixes, their_prefixes);
+    if (keys.empty() && prefixes.empty()) continue;
+    pb::Takedown& shorter = *rest.add_takedowns() = takedown;
+    shorter.set_key_count(keys.size());
+    *shorter.mutable_hidden() = HiddenKeys::to_message(keys, prefixes);
+  }
+  return rest;
 }
 
 }  // namespace
@@ -189,15 +218,30 @@ pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::stri
   return fetch_takedowns_in_force(client, table);  // one has just been lifted
 }
 
-void add_missing_takedowns(ClusterClient& client, const std::string& table, const pb::TakedownList& list) {
-  if (list.takedowns().empty()) return;
+pb::TakedownList stage_missing_takedowns(ClusterClient& client, const std::string& table,
+                                         const pb::TakedownList& list, uint64_t job) {
+  pb::TakedownList staged;
+  if (list.takedowns().empty()) return staged;
+  const pb::TakedownList own = fetch_takedowns_in_force(client, table);
   // Two that are alike must both be lifted.
   std::multiset<std::string> held;
-  for (const auto own = fetch_takedowns_in_force(client, table);
-       const pb::Takedown& takedown : own.takedowns())
+  uint64_t listed_bytes = 0;
+  for (const pb::Takedown& takedown : own.takedowns()) {
     held.insert(takedown.hidden().SerializeAsString());
-  for (const pb::Takedown& takedown : list.takedowns())
-    if (!held.extract(takedown.hidden().SerializeAsString())) add(client, table, takedown);
+    listed_bytes += HiddenKeys(takedown.hidden()).listed_bytes();
+  }
+  for (const pb::Takedown& takedown : list.takedowns()) {
+    if (held.extract(takedown.hidden().SerializeAsString())) continue;
+    *staged.add_takedowns() = takedown;
+    listed_bytes += HiddenKeys(takedown.hidden()).listed_bytes();
+  }
+  if (kMemoryPerHiddenByte * listed_bytes > client.cluster().memory_bytes)
+    staged = without_listed(staged, own);
+  for (pb::Takedown& takedown : *staged.mutable_takedowns()) {
+    takedown.set_request(random_id());
+    send_pieces(client, table, {}, takedown, job);
+  }
+  return staged;
 }
 
 Json takedown_json(const pb::Takedown& takedown) {

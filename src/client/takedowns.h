@@ -52,8 +52,10 @@ pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint
                            const Permitted& permitted = {});
 // With their keys.
 pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::string& table);
-// Adds those of such a list that hide other keys than each one in force does.
-void add_missing_takedowns(ClusterClient& client, const std::string& table, const pb::TakedownList& list);
+// Stores the pieces of those of such a list that hide other keys than each one in force does, and returns
+// them for the commit of that restore to add.
+pb::TakedownList stage_missing_takedowns(ClusterClient& client, const std::string& table,
+                                         const pb::TakedownList& list, uint64_t job);
 
 Json takedown_json(const pb::Takedown& takedown);
 Json takedowns_json(const pb::TakedownList& list);

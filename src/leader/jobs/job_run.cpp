@@ -7,6 +7,7 @@
 #include "job/versions.h"
 #include "leader/jobs/counting.h"
 #include "leader/tables/table_changes.h"
+#include "leader/tables/takedowns.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
 
@@ -202,6 +203,7 @@ void JobRun::commit(const auto& scheduler) {
   matches.describe(report_);
   if (base_files && record_.spec().merge()) matches.add_reused(*base_files);
   Records::Change change;
+  add_restored_takedowns(context_, record_.spec().table(), *job_.plan, change);
   if (is_fleeting(record_)) change.put("plan", record_.id(), *job_.plan);
   const auto pay = [&](uint64_t bytes) { return job_.budget.pay(bytes * (job_.keepers + 2)); };
   change.put(

@@ -98,7 +98,7 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
   takedown.clear_reaches();
   for (const std::string& reached : name_and_tables(records, table))
     if (reached != table) add_reach(takedown, reached, last_id(records, reached) + 1);
-  if (takedown.added_unix_ms() == 0) takedown.set_added_unix_ms(context.host.unix_ms());  // or it is restored
+  takedown.set_added_unix_ms(context.host.unix_ms());
   takedown.clear_lifted_unix_ms();
   write(records, takedown);
 }
@@ -203,6 +203,34 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
   return list;
 }
 
+void add_restored_takedowns(LeaderContext& context, const std::string& table, const pb::Plan& plan,
+                            Records::Change& change) {
+  if (plan.takedowns().empty()) return;
+  const Records& records = context.records;
+  // A restore that was ahead in the queue may have added the same.
+  std::set<std::pair<uint64_t, int64_t>> in_force;
+  for (const auto& [id, held] : records.takedowns(table))
+    if (held->record.lifted_unix_ms() == 0) in_force.emplace(held->digest, held->record.added_unix_ms());
+  ListSizes lists;
+  uint64_t id = last_id(records, table);
+  for (pb::Takedown takedown : plan.takedowns()) {
+    const pb::HiddenKeys hidden = records.hidden_of(takedown);
+    const uint64_t digest = Records::digest_of(hidden);
+    if (in_force.contains({digest, takedown.added_unix_ms()})) continue;
+    lists[digest] = HiddenKeys(hidden).listed_bytes();
+    takedown.set_id(++id);
+    takedown.set_table(table);
+    takedown.clear_reaches();
+    change.put("takedown", takedown.request(), takedown).use_reserve();
+  }
+  try {
+    context.memory.check(2 * total_bytes(lists));
+    check_lists_fit(records, {table}, lists, context.host.cluster->memory_bytes);
+  } catch (const Error& error) {
+    fail(error.fault(), "the backup's takedowns need a larger --memory on the nodes: {}", error.what());
+  }
+}
+
 void extend_takedowns_to_tables(Records& records) {
   constexpr uint64_t kBytesPerWrite = 128 << 10;
   std::map<uint64_t, std::map<std::string, uint64_t>> lacking;  // by request
@@ -252,11 +280,17 @@ void PieceSweeper::sweep(Records& records, int64_t now_ms) {
   std::map<uint64_t, Progress> open;
   for (const uint64_t request : records.jobs_with("piece"))
     if (!records.has("takedown", request)) ++open[request].pieces;
-  for (auto& [request, progress] : open) {
+  constexpr size_t kMostWrites = 8;  // the leader does nothing else meanwhile
+  for (size_t writes = 0; auto& [request, progress] : open) {
     const Progress before = progress_[request];
     progress.at_ms = progress.pieces == before.pieces ? before.at_ms : now_ms;
-    if (now_ms - progress.at_ms > hastened(kPiecePatienceMs))
-      records.write(drop_pieces(records, request), {});
+    const auto first =
+        before.pieces == 0 ? records.get<pb::TakedownPiece>(Records::piece_kind(request), 0) : std::nullopt;
+    progress.job = first ? first->job() : before.job;
+    const bool is_awaited = progress.job == 0 ? now_ms - progress.at_ms <= hastened(kPiecePatienceMs)
+                                              : records.jobs().contains(progress.job) &&
+                                                    records.job(progress.job).state() <= pb::JOB_RUNNING;
+    if (!is_awaited && ++writes <= kMostWrites) records.write(drop_pieces(records, request), {});
   }
   progress_ = std::move(open);
 }

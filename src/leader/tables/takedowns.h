@@ -13,6 +13,9 @@ namespace prefixsort {
 
 // Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
+// Puts those that a restore has staged into the write that commits it. Throws if they do not fit.
+void add_restored_takedowns(LeaderContext& context, const std::string& table, const pb::Plan& plan,
+                            Records::Change& change);
 // Lets those in force on each view reach all of its tables. They fall short once a view has been made anew,
 // and as release 0.8.0 stored them.
 void extend_takedowns_to_tables(Records& records);
@@ -20,7 +23,7 @@ void extend_takedowns_to_tables(Records& records);
 // the longest lifted once they take more than `most_bytes`.
 void forget_lifted_takedowns(Records& records, uint64_t most_bytes);
 
-// Frees the pieces of takedowns whose clients have gone.
+// Frees the pieces of takedowns whose clients have gone, or whose restore has ended without them.
 class PieceSweeper {
  public:
   void sweep(Records& records, int64_t now_ms);
@@ -29,6 +32,7 @@ class PieceSweeper {
   struct Progress {
     size_t pieces = 0;
     int64_t at_ms = 0;
+    uint64_t job = 0;
   };
   std::map<uint64_t, Progress> progress_;  // by request
 };

@@ -62,6 +62,7 @@ pb::TableView VersionView::open(const pb::OpenTable& request, uint64_t number, c
   summary.set_takedowns(hash_of_takedowns_since(records, version_.record));
   *view.mutable_layout() = version_.record.spec().layout();
   if (request.wants_splitters()) view.set_splitters(version_.splitters.stored());
+  if (request.wants_lineage()) *view.mutable_lineage() = version_named(records, request);
 
   const Bounds bounds = Bounds::of_message(request.bounds());
   const auto [first, last] = version_.splitters.ranges_within(bounds.from, bounds.to);

@@ -1,5 +1,7 @@
 #include "node/serving/root_steps.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/disk_call.h"
@@ -19,12 +21,13 @@ std::string root_of(const Roots& roots, const std::string& folder, const std::st
 }
 
 // The node that made one of these folders may have died before it synced the name.
-void sync_up_to_root(const std::string& folder, const std::string& root) {
+void sync_up_to_root(const std::string& folder, const std::string& root, bool is_new_root) {
   if (is_s3_url(folder)) return;
   const DiskCall call(Storage::kOutput);
   const Path top = std::filesystem::canonical(root);
   for (Path path = std::filesystem::canonical(folder); path != top && path.has_relative_path();)
     sync_folder(path = path.parent_path());
+  if (is_new_root && ::access(top.parent_path().c_str(), R_OK | W_OK) == 0) sync_folder(top.parent_path());
 }
 
 }  // namespace
@@ -42,7 +45,7 @@ pb::RootView run_root_step(const Roots& roots, const pb::RootStep& step) {
   if (step.action() == pb::RootStep::PUT_MARK) {
     view.set_mark(random_id() | 1);
     put_mark(folder, view.mark());
-    sync_up_to_root(folder, view.root());
+    sync_up_to_root(folder, view.root(), !is_recorded);
     // A bucket's rule that expires old exports would take the identity too, if that grew old.
     if (is_recorded && is_s3_url(folder)) put_mark(view.root(), recorded->identity());
   } else if (step.action() == pb::RootStep::REMOVE_MARK) {
