@@ -19,10 +19,10 @@ struct AppendOptions {
 
 void append(const std::function<ClusterFile()>& load_cluster, AppendOptions options) {
   options.request.patience_ms = parse_patience_ms(options.patience);
-  const LineBatches batches =
-      read_batches(open_fixed(fix_files({options.files.begin(), options.files.end()})), {});
+  LineBatches batches = read_batches(open_fixed(fix_files({options.files.begin(), options.files.end()})), {});
   ClusterClient client(load_cluster());
-  const Appended appended = append_lines(client, options.request, batches, upload_options());
+  OpenPost post(client, options.request.table, options.request.request_id, options.request.patience_ms);
+  const Appended appended = append_lines(client, options.request, post, std::move(batches), upload_options());
   tell("appended {} to {}, in version {}", format_count(appended.lines, "line"), options.request.table,
        appended.version);
 }

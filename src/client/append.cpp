@@ -1,71 +1,161 @@
 #include "client/append.h"
 
-#include <deque>
 #include <thread>
 
-#include "base/checksum.h"
 #include "base/clock.h"
+#include "base/disk_call.h"
+#include "base/duration.h"
+#include "base/haste.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
 
 namespace prefixsort {
 namespace {
 
-pb::JobRecord await_verdict(ClusterClient& client, uint64_t job) {
-  constexpr uint32_t kHoldMs = 1'000;
-  pb::Request request;
-  request.mutable_watch_job()->set_job(job);
-  request.mutable_watch_job()->set_wait_ms(kHoldMs);
-  request.mutable_watch_job()->set_verdict_only(true);
-  for (;;) {
-    if (const auto view = client.ask<pb::JobView>(request, {.hold_ms = kHoldMs}); has_ended(view))
-      return view.record();
+constexpr int64_t kLeastAskMs = 1'000;
+
+uint64_t version_of(const pb::JobRecord& ended) {
+  if (ended.state() == pb::JOB_COMMITTED) return ended.version();
+  if (static_cast<Fault>(ended.fault()) == Fault::kTaken) throw Error(Fault::kTaken, ended.error());
+  fail(Fault::kFailed, "its merge failed: {}", ended.error());
+}
+
+// A post whose lines have been read, on its way to a verdict.
+class Posting {
+ public:
+  Posting(ClusterClient& client, const AppendRequest& request, OpenPost& post, const Totals& lines)
+      : client_(client), request_(request), post_(post) {
+    post.set_lines(lines);
   }
-}
 
-pb::Post new_post(ClusterClient& client, const AppendRequest& request, const Totals& lines) {
-  pb::Post post;
-  post.set_id(request.request_id.empty() ? random_id()
-                                         : checksum(request.request_id, checksum(request.table)));
-  post.set_digest(lines.digest + lines.bytes);
-  post.set_ticket(find_posts(client, {}).ticket());
-  return post;
-}
+  uint64_t look_up() { return post_.look_up(asking()); }
 
-Appended post_small(ClusterClient& client, const AppendRequest& request, std::string lines) {
-  using namespace std::chrono_literals;
-  const Totals totals = totals_of(lines);
-  pb::Request call;
-  pb::Append& append = *call.mutable_append();
-  append.set_table(request.table);
-  append.set_unique(request.unique);
-  append.set_lines(std::move(lines));
-  *append.mutable_post() = new_post(client, request, totals);
-  const int64_t end_ms = steady_ms() + request.patience_ms;
-  for (auto pause = 50ms;; pause = std::min(2 * pause, 2000ms)) {
-    const uint64_t version =
-        client.ask<pb::AppendReply>(call, {.patience_ms = request.patience_ms}).version();
-    if (version != 0) return {totals.keys, version};
-    if (!request.waits_for_room || steady_ms() >= end_ms) {
-      fail(Fault::kFailed, "too many appends are waiting, perhaps for a job on their table; try again later");
+  uint64_t send(std::string lines) try {
+    using namespace std::chrono_literals;
+    pb::Request call = message();
+    call.mutable_append()->set_lines(std::move(lines));
+    for (auto pause = 50ms;; pause = std::min(2 * pause, 2000ms)) {
+      if (const uint64_t version = look_up(); version != 0) return version;
+      const std::optional<pb::AppendReply> reply = offer(call);
+      if (reply && reply->version() != 0) return reply->version();
+      if (reply && (!request_.waits_for_room || is_late()))
+        fail(Fault::kFailed,
+             "too many appends are waiting, perhaps for a job on their table; try again later");
+      std::this_thread::sleep_for(pause);
     }
-    std::this_thread::sleep_for(pause);
+  } catch (const Error& error) {
+    explain(error);
   }
+
+  uint64_t submit(Upload& upload) try {
+    try {
+      if (look_up() != 0) fail(Fault::kTaken, "another request has committed its lines");
+      pb::Posts posts;
+      *posts.add_posts() = post_.message();
+      upload.set_posts(posts);
+      unanswered_ = 1;
+      return await_job(upload.submit());
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kUnreachable) throw;
+      unanswered_ = 0;
+      fail_load(client_, upload.job(), error);
+      const uint64_t version = look_up();
+      if (version == 0) throw;
+      return version;
+    }
+  } catch (const Error& error) {
+    explain(error);
+  }
+
+ private:
+  bool is_late() const { return steady_ms() >= end_ms_; }
+  AskOptions asking() const {
+    return {.patience_ms = std::max(end_ms_ - steady_ms(), kLeastAskMs), .check = request_.check};
+  }
+
+  pb::Request message() const {
+    pb::Request call;
+    call.mutable_append()->set_table(request_.table);
+    call.mutable_append()->set_unique(request_.unique);
+    *call.mutable_append()->mutable_post() = post_.message();
+    return call;
+  }
+
+  // Nothing if it is time for another look.
+  std::optional<pb::AppendReply> offer(pb::Request& call) try {
+    // The leader gathers messages on all connections at once, so it is sent a long one only if it has room.
+    constexpr size_t kMostUnaskedBytes = 32 << 10;
+    AskOptions options = asking();
+    options.patience_ms = std::min(options.patience_ms, hastened(OpenPost::kLookEveryMs));
+    if (const size_t bytes = call.append().lines().size(); bytes > kMostUnaskedBytes) {
+      pb::Request wish = message();
+      wish.mutable_append()->set_wanted_bytes(bytes);
+      if (auto reply = client_.ask<pb::AppendReply>(wish, options); !reply.has_room()) return reply;
+    }
+    *call.mutable_append()->mutable_post() = post_.message();
+    options.unanswered = &unanswered_;
+    return client_.ask<pb::AppendReply>(call, options);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable || is_late()) throw;
+    return std::nullopt;
+  }
+
+  // A merge that is at work may finish late, or one that takes longer than the patience could never commit.
+  uint64_t await_job(uint64_t job) {
+    for (;;) {
+      const pb::JobView view =
+          watch_verdict(client_, job, {.patience_ms = std::max(asking().patience_ms, kClientPatienceMs)});
+      if (has_ended(view)) return version_of(view.record());
+      try {
+        request_.check();
+        if (is_late() && view.phase().starts_with("waiting")) {
+          fail(Fault::kFailed, "nothing was appended: after {} it was still {}; try again later",
+               format_duration(request_.patience_ms), view.phase());
+        }
+      } catch (const std::exception&) {
+        const pb::JobRecord ended = cancel_job(client_, job).record();
+        if (ended.state() != pb::JOB_COMMITTED) throw;
+        return ended.version();
+      }
+      if (const uint64_t version = post_.look_up({}); version != 0) return version;
+    }
+  }
+
+  // A refusal by one leader says nothing of a copy that another has not answered.
+  [[noreturn]] void explain(const Error& error) const {
+    if (unanswered_ == 0 || error.fault() == Fault::kTaken) throw error;
+    fail(
+        Fault::kUnreachable,
+        "the append is not confirmed, but may yet take effect, so repeat it with the same request id. It may "
+        "be waiting for a job on table {}, or else {}",
+        request_.table, error.what());
+  }
+
+  ClusterClient& client_;
+  const AppendRequest& request_;
+  OpenPost& post_;
+  int64_t end_ms_ = steady_ms() + request_.patience_ms;
+  int unanswered_ = 0;
+};
+
+Appended compare_repeat(ClusterClient& client, const AppendRequest& request, OpenPost& post,
+                        const LineBatches& batches) {
+  Totals totals;
+  for (std::string lines; !(lines = batches()).empty();) totals += totals_of(lines);
+  return {totals.keys, Posting(client, request, post, totals).look_up()};
 }
 
-Appended post_large(ClusterClient& client, const AppendRequest& request, const LineBatches& batches,
+Appended post_large(ClusterClient& client, const AppendRequest& request, OpenPost& post, LineBatches batches,
                     const UploadOptions& options) {
-  Upload upload(client, append_spec(request.table, request.unique), nullptr, options);
-  upload.store_lines(batches, options);
-  pb::Posts posts;
-  *posts.add_posts() = new_post(client, request, upload.totals());
-  try {
-    return {upload.totals().keys, commit_append(client, upload, posts)};
-  } catch (const Error&) {
-    const uint64_t version = version_with(client, find_posts(client, posts).states(0));
-    if (version == 0) throw;
-    return {upload.totals().keys, version};
-  }
+  if (options.runs_on_node && hang_watch().hangs(Storage::kOwn))
+    fail(Fault::kDisk, "this node's disk hangs; send it to another node");
+  find_posts(client, {}, {.patience_ms = request.patience_ms});  // waits for a leader
+  pb::JobSpec spec = append_spec(request.table, request.unique);
+  spec.set_patience_ms(std::max<uint64_t>(spec.patience_ms(), request.patience_ms));
+  Upload upload(client, spec, nullptr, options);
+  upload.store_lines(std::exchange(batches, {}), options);
+  request.stored();
+  return {upload.totals().keys, Posting(client, request, post, upload.totals()).submit(upload)};
 }
 
 }  // namespace
@@ -78,28 +168,22 @@ LineBatches read_batches(InputPieces pieces, const LineReaderOptions& options) {
   };
 }
 
-Appended append_lines(ClusterClient& client, const AppendRequest& request, const LineBatches& batches,
-                      const UploadOptions& options) {
-  JobRequest{.table = request.table, .request_id = request.request_id}.to_spec();  // checks both
+Appended append_lines(ClusterClient& client, const AppendRequest& request, OpenPost& post,
+                      LineBatches batches, const UploadOptions& options) {
+  if (post.is_repeat()) return compare_repeat(client, request, post, batches);
   std::string start;
-  bool has_ended = false;
-  while (!has_ended && start.size() <= kMostSmallPostBytes) {
+  while (start.size() <= kMostSmallPostBytes) {
     const std::string lines = batches();
-    has_ended = lines.empty();
+    if (lines.empty()) {
+      const Totals totals = totals_of(start);
+      return {totals.keys, Posting(client, request, post, totals).send(std::move(start))};
+    }
     start += lines;
   }
-  const LineBatches all = [&] { return start.empty() ? batches() : std::exchange(start, {}); };
-  try {
-    return has_ended ? post_small(client, request, std::move(start))
-                     : post_large(client, request, all, options);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kUnreachable) throw;
-    fail(
-        Fault::kUnreachable,
-        "the append is not confirmed, but may yet take effect, so repeat it with the same request id. It may "
-        "be waiting for a job on table {}, or else {}",
-        request.table, error.what());
-  }
+  auto all = [start = std::move(start), rest = std::move(batches)]() mutable {
+    return start.empty() ? rest() : std::exchange(start, {});
+  };
+  return post_large(client, request, post, std::move(all), options);
 }
 
 pb::JobSpec append_spec(const std::string& table, bool unique) {
@@ -114,44 +198,10 @@ pb::JobSpec append_spec(const std::string& table, bool unique) {
   return spec;
 }
 
-uint64_t commit_append(ClusterClient& client, Upload& upload, const pb::Posts& posts) {
-  upload.set_posts(posts);
-  return await_commit(client, upload.submit());
-}
-
 uint64_t await_commit(ClusterClient& client, uint64_t job) {
-  const pb::JobRecord record = await_verdict(client, job);
-  if (record.state() != pb::JOB_COMMITTED) fail(Fault::kFailed, "its merge failed: {}", record.error());
-  return record.version();
-}
-
-pb::PostStates find_posts(ClusterClient& client, const pb::Posts& posts) {
-  pb::Request request;
-  *request.mutable_find_posts() = posts;
-  auto states = client.ask<pb::PostStates>(request);
-  if (states.states_size() != posts.posts_size()) fail(Fault::kCorrupt, "the leader left out some posts");
-  return states;
-}
-
-uint64_t version_with(ClusterClient& client, const pb::PostStates::State& state) {
-  if (state.had_other_lines()) {
-    fail(Fault::kTaken,
-         "nothing was done: an append with this request id had other lines; use another id if these are new");
-  }
-  if (state.is_discarded()) {
-    fail(Fault::kTaken,
-         "nothing was done: the append with this request id was discarded; use another id to add it again");
-  }
-  if (state.is_too_late()) {
-    fail(Fault::kFailed, "this append was delayed for longer than ids are kept, and may have taken effect");
-  }
-  try {
-    // Only a job's verdict says that every reader sees its version.
-    if (state.job() != 0) await_verdict(client, state.job());
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kMissing) throw;
-  }
-  return state.version();
+  for (;;)
+    if (const pb::JobView view = watch_verdict(client, job); has_ended(view))
+      return version_of(view.record());
 }
 
 }  // namespace prefixsort

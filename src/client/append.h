@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/open_post.h"
 #include "client/upload.h"
 
 // An append is a merge of one or more *posts*. A small post goes to the leader's node, which commits all that
@@ -11,10 +12,12 @@ constexpr size_t kMostSmallPostBytes = 1 << 20;
 
 struct AppendRequest {
   std::string table;
-  std::string request_id;  // may be empty
-  bool unique = false;     // as `merge -u`
-  int64_t patience_ms = 0;
-  bool waits_for_room = false;  // if too many posts are waiting. Otherwise that throws
+  std::string request_id;                // may be empty
+  bool unique = false;                   // as `merge -u`
+  int64_t patience_ms = 0;               // counted from when its lines have been read
+  bool waits_for_room = false;           // if too many posts are waiting. Otherwise that throws
+  std::function<void()> check = [] {};   // is called while it waits, and may throw to stop
+  std::function<void()> stored = [] {};  // is called once a large post holds no memory any more
 };
 
 struct Appended {
@@ -25,15 +28,10 @@ struct Appended {
 LineBatches read_batches(InputPieces pieces, const LineReaderOptions& options);
 
 // Returns once the lines are committed. If it throws, they are all there or all absent.
-Appended append_lines(ClusterClient& client, const AppendRequest& request, const LineBatches& batches,
-                      const UploadOptions& options);
+Appended append_lines(ClusterClient& client, const AppendRequest& request, OpenPost& post,
+                      LineBatches batches, const UploadOptions& options);
 
 pb::JobSpec append_spec(const std::string& table, bool unique);
-// Submits the upload of an append, and returns its version. If it throws, `find_posts` tells more.
-uint64_t commit_append(ClusterClient& client, Upload& upload, const pb::Posts& posts);
 uint64_t await_commit(ClusterClient& client, uint64_t job);  // returns the version
-pb::PostStates find_posts(ClusterClient& client, const pb::Posts& posts);
-// The version that has the post, or 0 if none has yet. Throws if it can never be committed.
-uint64_t version_with(ClusterClient& client, const pb::PostStates::State& state);
 
 }  // namespace prefixsort

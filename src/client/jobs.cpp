@@ -32,8 +32,10 @@ bool has_ended(const pb::JobView& job) {
   return state == pb::JOB_COMMITTED || state == pb::JOB_FAILED || state == pb::JOB_CANCELLED;
 }
 
-uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, bool yields) {
+uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, bool yields,
+                    std::optional<uint64_t> ticket) {
   pb::Request request;
+  if (ticket) request.mutable_begin_load()->set_ticket(*ticket);
   request.mutable_begin_load()->mutable_patience()->set_ms(spec.patience_ms());
   request.mutable_begin_load()->mutable_patience()->set_yields(yields);
   request.mutable_begin_load()->set_job(job);

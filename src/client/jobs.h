@@ -16,7 +16,8 @@ uint64_t parse_job_id(const std::string& text);  // throws kUsage
 bool has_ended(const pb::JobView& job);
 
 // Returns the job, as `submit_job` does. A Pin must follow.
-uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, bool yields = false);
+uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, bool yields = false,
+                    std::optional<uint64_t> ticket = std::nullopt);
 void fail_load(ClusterClient& client, uint64_t job, const Error& error);
 // An upload is not accepted while the answer has a shortfall.
 pb::Accepted offer_job(ClusterClient& client, const pb::Submit& submit);

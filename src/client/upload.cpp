@@ -142,7 +142,7 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
       spec_(with_removals(spec, removals)),
       new_job_(new_job_id()),
       showing_(options.runs_on_node ? std::jthread() : show_loader(client, new_job_, spec.patience_ms())),
-      job_(begin_load(client, new_job_, spec_, options.runs_on_node)),
+      job_(begin_load(client, new_job_, spec_, options.runs_on_node, options.ticket)),
       pin_(client, job_),
       placement_(place_on(client, targets_)) {
   patience_ms_ = static_cast<int64_t>(spec_.patience_ms());

@@ -21,6 +21,7 @@ struct UploadOptions {
   std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};  // called from all threads
   // Then it keeps no later job waiting if it falls silent: its sender may be trying another node.
   bool runs_on_node = false;
+  std::optional<uint64_t> ticket{};  // from when its request began, if that was earlier
 };
 
 // Gives up to 4 MiB of whole lines, or nothing at the end and from then on.

@@ -19,14 +19,17 @@ Appended append_body(const ApiCall& call, AppendRequest request,
   constexpr uint64_t kMostBytesWithoutTurn = 64 << 10;
   constexpr int64_t kPatienceMs = 60'000;
   request.patience_ms = kPatienceMs;
+  request.check = call.watch_client();
+  OpenPost post(call.client, request.table, request.request_id, kPatienceMs);
   const UploadOptions options{.scratch = call.gateway.scratch(), .threads = 2, .runs_on_node = true};
   Appended appended;
   const auto take = [&](InputPieces body, uint64_t /*bytes*/) {
-    const LineBatches batches = read_batches(std::move(body), {.max_window_bytes = kMaxBodyWindowBytes});
-    appended = append_lines(call.client, request, convert(batches), options);
+    LineBatches batches = read_batches(std::move(body), {.max_window_bytes = kMaxBodyWindowBytes});
+    appended = append_lines(call.client, request, post, convert(std::move(batches)), options);
   };
   if (call.connection.stated_body_bytes().value_or(UINT64_MAX) > kMostBytesWithoutTurn) {
-    const Gateway::Slot turn = call.gateway.take_turn();
+    Gateway::Slot turn = call.gateway.take_turn();
+    request.stored = [&] { turn = Gateway::only_place_of(turn); };
     stream_body(call.connection, kMaxUploadBytes, take);
     return appended;
   }

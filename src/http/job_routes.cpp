@@ -101,14 +101,16 @@ void take_field(HttpJob& job, const std::string& name, const Json& value) {
 
 // Stores the removals and the body, if there are any, and returns the job.
 uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& spec,
-                   InputPieces body = nullptr, uint64_t body_bytes = 0) {
+                   InputPieces body = nullptr, uint64_t body_bytes = 0,
+                   std::optional<uint64_t> ticket = std::nullopt) {
   if (!body && job.removed_keys.empty() && job.removed_prefixes.empty()) return submit_job(call.client, spec);
   const Gateway::Threads threads = call.gateway.take_upload_threads();
   const UploadOptions options{.scratch = call.gateway.scratch(),
                               .expected_bytes = body_bytes,
                               .threads = threads.count,
                               .reading = {.max_window_bytes = kMaxBodyWindowBytes},
-                              .runs_on_node = true};
+                              .runs_on_node = true,
+                              .ticket = ticket};
   std::string keys;
   for (const std::string& key : job.removed_keys) {
     if (key.find('\n') != std::string::npos) fail(Fault::kUsage, "remove: a key cannot hold a line end");
@@ -175,13 +177,15 @@ pb::JobSpec spec_of_query(const ApiCall& call, JobRequest request) {
 
 void submit_body(const ApiCall& call, bool merge) {
   const pb::JobSpec spec = spec_of_query(call, {.table = call.names[0], .merge = merge});
+  // It becomes a job only after its first MiB.
+  const std::optional<uint64_t> ticket = merge ? std::optional(call.await_leader()) : std::nullopt;
   const Gateway::Slot turn = call.gateway.take_turn();
   HttpJob job;
   job.removed_keys = call.target.texts("remove");
   job.removed_prefixes = call.target.texts("remove_prefix");
   uint64_t started = 0;
   stream_body(call.connection, kMaxUploadBytes, [&](InputPieces body, uint64_t bytes) {
-    started = start_job(call, job, spec, std::move(body), bytes);
+    started = start_job(call, job, spec, std::move(body), bytes, ticket);
   });
   answer_accepted(call, started);
 }

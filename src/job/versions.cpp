@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 #include "base/error.h"
 
@@ -34,13 +36,30 @@ uint64_t version_before(const pb::Table& table, const std::string& name) {
        current.replaced(), name, current.number(), fmt::join(kept, ", "));
 }
 
+// A rollback may pass over millions of appends, so these never list a set's numbers one by one.
+bool contains(const pb::IdSet& set, uint64_t number) {
+  uint64_t end = 0;
+  for (int at = 0; at + 1 < set.stretches_size(); at += 2) {
+    const uint64_t begin = end + set.stretches(at);
+    end = begin + set.stretches(at + 1);
+    if (number < end) return number >= begin;
+  }
+  return false;
+}
+
+// Without either of the two, which must not be below any number that it has.
+void add_between(pb::IdSet& set, uint64_t low, uint64_t high) {
+  if (low + 1 >= high) return;
+  const uint64_t end = std::accumulate(set.stretches().begin(), set.stretches().end(), uint64_t{0});
+  set.add_stretches(low + 1 - end);
+  set.add_stretches(high - low - 1);
+}
+
 // Those that came before it, but that it does not follow from. An append's version lists them all, since
 // it skips those of the appends whose place it took.
-Ids undone_by(const pb::Table::Version& version) {
-  Ids undone = to_ids(version.undone());
-  if (is_append(version)) return undone;
-  for (uint64_t number = version.replaced() + 1; number < version.number(); ++number)
-    undone.push_back(number);
+pb::IdSet undone_by(const pb::Table::Version& version) {
+  pb::IdSet undone = version.undone();
+  if (!is_append(version)) add_between(undone, version.replaced(), version.number());
   return undone;
 }
 
@@ -49,7 +68,7 @@ bool has_appends_of(const pb::Table::Version& version, const pb::Table::Version&
   const uint64_t last = other.last_append();
   if (last == 0 || last == version.last_append()) return true;
   return last < version.last_append() && other.first_append() == version.first_append() &&
-         !std::ranges::binary_search(undone_by(version), last);
+         !contains(undone_by(version), last);
 }
 
 // `version` may be of another table or cluster.
@@ -108,10 +127,9 @@ void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec) {
   if (spec.backup().has_appended()) *version.mutable_restored() = spec.backup();
   if ((spec.merge() || spec.has_append()) && replaced.has_restored())
     *version.mutable_restored() = replaced.restored();
-  Ids undone = undone_by(replaced);
-  for (uint64_t number = replaced.number() + 1; spec.has_append() && number < version.number(); ++number)
-    undone.push_back(number);
-  if (!undone.empty()) *version.mutable_undone() = to_id_set(undone);
+  pb::IdSet undone = undone_by(replaced);
+  if (spec.has_append()) add_between(undone, replaced.number(), version.number());
+  if (!undone.stretches().empty()) *version.mutable_undone() = std::move(undone);
   if (follows_append) return;
   const uint32_t keep = spec.keep() != 0 || table.keep() != 0 ? spec.keep() : spec.backup().keep();
   version.set_replaced(replaced.number());
@@ -135,17 +153,22 @@ void roll_back(pb::Table& table, const std::string& name, uint64_t number, bool 
 
 bool is_rolled_back(const pb::Table& table, uint64_t number) {
   const pb::Table::Version current = current_version(table);
-  return number > current.number() || std::ranges::binary_search(undone_by(current), number);
+  return number > current.number() || contains(undone_by(current), number);
 }
 
 bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uint64_t job)>& mirror_state) {
   const int before = table.versions_size();
   bool wants_mirrored = true;
-  uint32_t later = 0;
+  std::set<uint64_t> lines;  // that are kept, each by the version that a job made
+  std::set<uint64_t> lines_with_append;
   for (int at = before - 1; at >= 0; --at) {
     const pb::MirrorState state = mirror_state(table.versions(at).job());
-    const bool stays = later < table.keep() || (wants_mirrored && state == pb::MIRROR_STATE_DONE);
-    later += is_append(table.versions(at)) ? 0 : 1;
+    const pb::Table::Version& version = table.versions(at);
+    const uint64_t line = is_append(version) ? version.replaced() : version.number();
+    if (lines.size() < table.keep()) lines.insert(line);
+    const bool stays =
+        (lines.contains(line) && (!is_append(version) || lines_with_append.insert(line).second)) ||
+        (wants_mirrored && state == pb::MIRROR_STATE_DONE);
     if (state == pb::MIRROR_STATE_DONE || (at == before - 1 && state == pb::MIRROR_STATE_OFF))
       wants_mirrored = false;
     if (!stays) table.mutable_versions()->DeleteSubrange(at, 1);

@@ -79,8 +79,45 @@ TEST(Versions, ReplacedAppendsAreNotTakenForRollbacks) {
   roll_back(table, "t", 0);
   for (uint64_t job = 3; job < 1000; ++job) add_version(table, job, append);
   add_version(table, 1000, merge);
-  EXPECT_EQ(to_ids(current_version(table).undone()), Ids({2})) << "it holds only four million";
+  EXPECT_EQ(to_ids(current_version(table).undone()), Ids({2}));
   for (const uint64_t number : {1, 2, 3, 999}) EXPECT_EQ(is_rolled_back(table, number), number == 2);
+}
+
+pb::JobSpec appending() {
+  pb::JobSpec spec;
+  spec.set_merge(true);
+  spec.mutable_append();
+  return spec;
+}
+
+TEST(Versions, AnyNumberOfAppendsMayBeRolledBack) {
+  constexpr uint64_t kMany = uint64_t{1} << 23;
+  pb::Table table;
+  add_version(table, 1);
+  add_version(table, 2, appending());
+  table.set_last_number(kMany);
+  roll_back(table, "t", 1, true);
+  for (uint64_t job = 3; job <= 5; ++job) add_version(table, job, appending());
+  for (const uint64_t number : Ids{1, 2, kMany, kMany + 1, kMany + 3})
+    EXPECT_EQ(is_rolled_back(table, number), number == 2 || number == kMany);
+}
+
+TEST(Versions, ARollbackLetsNoVersionGoAndKeepBoundsThemAll) {
+  const auto done = [](uint64_t) { return kDone; };
+  for (uint32_t seed = 1; seed <= 100; ++seed) {
+    std::mt19937 random(seed);
+    pb::Table table;
+    for (uint64_t job = 1; job <= 40; ++job) {
+      const uint64_t before = current_version(table).number();
+      const bool appends = random() % 2 == 0;
+      add_version(table, job, appends ? appending() : keeping(2));
+      drop_old_versions(table, done);
+      ASSERT_LE(table.versions_size(), 4) << "seed " << seed;
+      ASSERT_TRUE(appends || before == 0 || std::ranges::count(kept(table), before) == 1) << "seed " << seed;
+      roll_back(table, "t", kept(table)[random() % kept(table).size()], true);
+      ASSERT_FALSE(drop_old_versions(table, done)) << "seed " << seed;
+    }
+  }
 }
 
 TEST(Versions, ARollbackIsRefusedOnlyIfItLosesAppends) {

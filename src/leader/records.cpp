@@ -254,7 +254,8 @@ const pb::JobRecord& Records::job(uint64_t id) const {
 const pb::Table& Records::table(const std::string& name) const { return find_named(tables_, "table", name); }
 
 pb::Table Records::table_or_empty(const std::string& name) const {
-  return tables_.contains(name) ? table(name) : pb::Table();
+  return tables_.contains(name) ? table(name)
+                                : get<pb::Table>("removed", checksum(name)).value_or(pb::Table());
 }
 
 uint64_t Records::dataset(const std::string& name) const { return find_named(datasets_, "dataset", name); }

@@ -116,10 +116,10 @@ class Clerk:
 
     def commit(self, table: str, end: float, version: Version) -> None:
         ledger = self.books[table]
-        number = max(ledger.versions, default=0) + 1
+        number = ledger.last + 1
         replaced = ledger.now.replaced if version.is_append and ledger.now.is_append else ledger.current
         versions = ledger.versions | {number: version._replace(keys=sorted(version.keys), replaced=replaced)}
-        self.enter(table, end, replace(ledger, versions=versions, current=number))
+        self.enter(table, end, replace(ledger, versions=versions, current=number, last=number))
 
     def commit_post(self, table: str, end: float, name: str, lines: Keys) -> None:
         now = self.books[table].now
@@ -129,7 +129,7 @@ class Clerk:
     def commit_repeats(self, table: str, version: Version) -> None:
         """A request without an id makes a version each time that it gets through."""
         end, current = self.now(), self.listing(table)["current"]
-        while self.books[table].current != current and max(self.books[table].versions, default=0) < current:
+        while self.books[table].current != current and self.books[table].last < current:
             self.commit(table, end, version)
         expect(self.books[table].now.keys == sorted(version.keys), f"{self.what} made no version")
 
@@ -262,7 +262,7 @@ class Clerk:
 
     def remove(self, table: str) -> None:
         self.insist("rm", table, unless=["no table"])
-        self.enter(table, self.now(), Ledger(takedowns=self.books[table].takedowns))
+        self.enter(table, self.now(), replace(self.books[table], versions={}, current=0))
 
     def learn_takedowns(self, name: str, end: float | None) -> set[Hiding]:
         answer = self.insist("takedown", "list", name, "--json", unless=["no table"])

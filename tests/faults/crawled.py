@@ -146,7 +146,7 @@ class Crawl:
         while not self.over.is_set():
             if way == "command":
                 done = self.command("append", table, "--request-id", number, text=text)
-                status = 409 if "was discarded" in done.stderr else 503 if done.returncode else 200
+                status = 409 if "discarded" in done.stderr else 503 if done.returncode else 200
             else:
                 node = dice.choice(self.bed.nodes)
                 status = self.call(node, "/outback/outback" if way == "outback" else path, text)[0]

@@ -30,6 +30,7 @@ class Ledger:
 
     versions: dict[int, Version] = field(default_factory=dict)
     current: int = 0
+    last: int = 0  # of all numbers so far, those of a removed table too
     takedowns: dict[int, Hiding] = field(default_factory=dict)
     members: tuple[str, ...] = ()  # of a view
 

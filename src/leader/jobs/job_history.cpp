@@ -82,7 +82,7 @@ void JobHistory::check_known(uint64_t job) const {
     fail(Fault::kMissing, "there is no job {} any more; it ended too long ago", job_name(job));
 }
 
-// A table that was removed counts its versions from 1 again.
+// Up to release 0.8.0, a table that was removed counted its versions from 1 again.
 bool JobHistory::is_undone(const pb::JobRecord& job) const {
   const auto restarts_table = [&](const auto& entry) {
     const pb::JobRecord& other = entry.second;

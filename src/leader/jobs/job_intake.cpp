@@ -101,6 +101,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
     context_.appends.check_room();
     record.mutable_loader_patience()->set_yields(!request.spec().append().posts().empty());
   }
+  if (request.has_ticket()) check_not_upset_since(context_.records, request.ticket(), request.spec());
   check_on_arrival(context_.records, request.spec());
   check_expected_version(record, request.spec());
   context_.memory.admits(request.spec(), context_.memory.job_bytes(0));
@@ -219,6 +220,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
+  if (record.is_append()) record.set_sequence(++last_sequence_);
   if (!is_fleeting(record)) record.clear_loader_patience();
   record.set_nodes(static_cast<uint32_t>(context_.registry.world().nodes.size()));
   try {

@@ -33,6 +33,7 @@ void JobQueue::inform_registry() {
 uint64_t JobQueue::job_ahead_of(const pb::JobRecord& record) const {
   const auto is_ahead = [&](uint64_t job) {
     const pb::JobRecord& other = context_.records.job(job);
+    if (other.is_append() && other.state() == pb::JOB_LOADING) return false;
     return other.state() <= pb::JOB_QUEUED && table_of(other) == table_of(record) &&
            place_of(&other) < place_of(&record);
   };

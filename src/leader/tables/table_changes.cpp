@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "job/versions.h"
 #include "leader/tables/takedowns.h"
 #include "protocol/conditions.h"
@@ -69,8 +70,12 @@ void remove_once(Records& records, const pb::Remove& request) {
     }
     if (request.has_if_version()) check_version(records.table_or_empty(name), name, request.if_version());
     check_conditions(request.conditions(), current_tag(records, name));
-    records.table(name);
-    return mark_open_jobs(records, name, &pb::JobRecord::set_table_removed).put_table(name, {});
+    pb::Table remains;
+    remains.set_last_number(records.table(name).last_number());
+    remains.set_upset_ticket(give_ticket(records).number() + 1);
+    return mark_open_jobs(records, name, &pb::JobRecord::set_table_removed)
+        .put_table(name, {})
+        .put("removed", checksum(name), remains);
   });
 }
 
@@ -81,6 +86,7 @@ void roll_back_once(Records& records, const pb::Rollback& request) {
     roll_back(table, name, request.version(), request.discard_appended());
     if (current_version(table).number() == current_version(records.table(name)).number())
       return Records::Change();
+    table.set_upset_ticket(give_ticket(records).number() + 1);
     return mark_open_jobs(records, name, &pb::JobRecord::set_table_rolled_back).put_table(name, table);
   });
 }
@@ -89,12 +95,17 @@ void check_on_arrival(const Records& records, const pb::JobSpec& spec) {
   if (spec.has_conditions()) check_conditions(spec.conditions(), current_tag(records, spec.table()));
 }
 
+void check_not_upset_since(const Records& records, uint64_t ticket, const pb::JobSpec& spec) {
+  if (spec.merge() && ticket < records.table_or_empty(spec.table()).upset_ticket())
+    fail(Fault::kConflict, "table {} was rolled back or removed while the merge was being sent; merge again",
+         spec.table());
+}
+
 void check_table(const Records& records, const pb::JobSpec& spec) {
   if (spec.has_conditions()) recheck_conditions(spec.conditions(), current_tag(records, spec.table()));
   check_expectations(records.table_or_empty(spec.table()), spec);
 }
 
-// A new table of the same name counts its versions from 1 again, so a number could be met by chance.
 void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec) {
   if (job.is_append() && job.base_job() == 0) return;  // it goes on top of whatever it finds
   if (job.table_removed() && spec.if_version() != 0) {

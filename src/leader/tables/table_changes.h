@@ -7,6 +7,9 @@
 // A client repeats such a request until it is answered, so the latest ones are remembered by a random id.
 // Each also has a *ticket*: how many had been carried out before it was first sent. If any of those after it
 // are no longer remembered, it may have been among them, and is refused.
+//
+// A removed table leaves its last number behind, and a new one of that name counts on from it. So no
+// version's number ever stands for two tables.
 namespace prefixsort {
 
 pb::Ticket give_ticket(const Records& records);
@@ -17,6 +20,8 @@ void roll_back_once(Records& records, const pb::Rollback& request);
 
 // Throws kConflict unless a new request's conditions hold now, whatever jobs are ahead of it.
 void check_on_arrival(const Records& records, const pb::JobSpec& spec);
+// Throws kConflict for a merge whose table has been rolled back or removed since that ticket was given.
+void check_not_upset_since(const Records& records, uint64_t ticket, const pb::JobSpec& spec);
 // Throws unless the table is as the job expects, by `check_expectations` and by its conditions.
 void check_table(const Records& records, const pb::JobSpec& spec);
 // Throws kConflict if the job was meant for a table that has since been rolled back or removed.

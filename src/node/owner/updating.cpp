@@ -80,6 +80,11 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   *metadata.mutable_parent() = command.update().base();
   metadata.set_sort_bytes(budget.spending().sort_bytes());
   update.write(std::move(out), removals.get(), command.update().same_shape(), metadata);
+  // Appends come many times a second, and their lines in the log would outgrow the table.
+  constexpr uint64_t kLeastLoggedKeys = 1000;
+  if (command.update().extends_base() && !command.has_removals() &&
+      metadata.change().added_keys() < kLeastLoggedKeys)
+    return metadata;
   log("range_updated", "job {}: range {}: changes fetched in {} ms, and applied in {} ms; {} keys added",
       job_name(job), command.range(), fetched_ms - started_ms, steady_ms() - fetched_ms,
       metadata.change().added_keys());
