@@ -113,12 +113,16 @@ def start_large_upload(cluster, verb, table):
 
 
 def test_a_submit_fails_if_an_append_commits_while_it_waits(cluster, table):
+    night = start_large_upload(cluster, "submit", table)
     append = start_large_upload(cluster, "append", table)
+    append.stdin.close()
+    wait_until(lambda: b"queued" in cluster.run("job", "list").stdout, "the append to be queued")
     job = cluster.run("submit", table, "--detach", stdin=b"x\n").stdout.decode().strip()
-    append.communicate()
+    night.communicate()
+    append.wait()
     assert append.returncode == 0
     assert b"--discard-appended" in cluster.run("job", "wait", job, check=False).stderr
-    assert len(cluster.run("cat", table).stdout) == 4 * len(LARGE)
+    assert len(cluster.run("cat", table).stdout) == 8 * len(LARGE)
 
 
 def test_posts_behind_a_job_are_refused_once_too_many_wait_and_other_tables_go_on(make_cluster):

@@ -171,7 +171,7 @@ def test_names_and_mistakes(cluster):
         ("view create w a@1", 2, "name"),
         ("view rm a", 1, "no view"),
         ("submit v -", 1, "is a view"),
-        ("merge v -", 1, "no table named v"),
+        ("merge v -", 1, "is a view"),
         ("append v", 1, "is a view"),
         ("cat v --part 0", 2, "no parts"),
         ("ls v", 2, "is a view"),

@@ -83,7 +83,8 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits, size_t s
   command.set_input_kind(kind_);
   command.set_has_removals(job_.has_removals());
   command.set_listed_bytes(job_.record.listed_bytes());
-  command.set_later_night(job_.may_use_base());
+  // An append that makes its table is sorted as later ones are, so that it too may go beside a long sort.
+  command.set_later_night(job_.may_use_base() || job_.record.is_append());
   if (shared() || local()) {
     command.set_split_count(static_cast<uint32_t>(local() ? local_shares() : count_));
     for (const std::string& pattern : inputs_of(job_.record.spec())) command.add_patterns(pattern);
