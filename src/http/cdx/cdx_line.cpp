@@ -164,9 +164,10 @@ void CdxLine::check_can_have(std::string_view name) const {
 
 void CdxLine::set_field(std::string_view name, std::string_view value) {
   fields();
-  const auto found = std::ranges::find(fields_, name, &CdxField::name);
-  const CdxField field{keep(std::string(name)), keep(std::string(value))};
-  (found == fields_.end() ? fields_.emplace_back() : *found) = field;
+  const auto is_named = [&](const CdxField& field) { return pywb_name(field.name) == pywb_name(name); };
+  if (std::ranges::none_of(fields_, is_named)) fields_.push_back({keep(std::string(name))});
+  for (CdxField& field : fields_)
+    if (is_named(field)) field = {field.name, keep(std::string(value))};
 }
 
 void check_escapes(const CdxLine& line) {

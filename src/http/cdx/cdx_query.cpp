@@ -1,5 +1,6 @@
 #include "http/cdx/cdx_query.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/regex.hpp>
 #include <chrono>
 
@@ -85,8 +86,8 @@ void CdxQuery::take_scope(const Target& target, size_t attempt) {
   const std::string text = option(target, has_body ? "alt_url" : "url");
   std::string_view url = text;
   std::string type = option(target, "matchType");
-  // pywb has taken the wildcard off what it sends with a matchType.
-  const auto may_be = [&](std::string_view wanted) { return type.empty() || (type == wanted && !has_body); };
+  // A star at the end of a request's body is no wildcard.
+  const auto may_be = [&](std::string_view wanted) { return !has_body && (type.empty() || type == wanted); };
   if (may_be("domain") && take_prefix(url, "*.")) {
     type = "domain";
   } else if (may_be("prefix") && url.ends_with('*')) {
@@ -102,7 +103,6 @@ void CdxQuery::take_scope(const Target& target, size_t attempt) {
   const bool may_fold = folded != key;
   if (may_fold && attempt > 0) key = folded;
   const std::string host = key.substr(0, key.find(")/"));
-  if (may_fold && attempt == 0) usual_prefix_ = host;
   if (type.empty() || type == "exact") {
     // Java indexers give a DNS record the key of its host's home page.
     const bool is_dns = key.starts_with("dns:");
@@ -129,6 +129,7 @@ void CdxQuery::take_scope(const Target& target, size_t attempt) {
   } else {
     fail(Fault::kUsage, "matchType must be exact, prefix, host or domain, not '{}'", type);
   }
+  if (may_fold && attempt == 0) usual_prefix_ = url_prefix_.value_or(type == "domain" ? host : bounds_.from);
 }
 
 void CdxQuery::take_order(const Target& target) {
@@ -186,8 +187,8 @@ void CdxQuery::take_output(const Target& target) {
   const std::string output = option(target, "output");
   std::string list = option(target, "fl");
   // Only wayback has resume keys, and its clients take the columns by position.
-  if (list.empty() && output.empty() && window_.shows_resume_key)
-    list = "urlkey,timestamp,original,mimetype,statuscode,digest,length";
+  has_seven_columns_ = list.empty() && output.empty() && window_.shows_resume_key;
+  if (has_seven_columns_) list = "urlkey,timestamp,original,mimetype,statuscode,digest,length";
   for (const std::string_view name : split(list, ',')) {
     if (fields_.size() == kMostItems) fail(Fault::kUsage, "fl may name {} fields", kMostItems);
     if (std::ranges::count(fields_, pywb_name(name), pywb_name) > 0)
@@ -235,7 +236,12 @@ std::string CdxQuery::format(const CdxLine& line) const {
   if (fields_.empty()) {
     for (const CdxField& field : line.fields()) values.push_back(field.value);
   }
-  std::string text = fmt::to_string(fmt::join(values, " "));
+  std::string text;
+  for (const std::string_view value : values) {
+    const bool escapes = has_seven_columns_ && value.find(' ') != std::string_view::npos;
+    (escapes ? text += boost::replace_all_copy(std::string(value), " ", "%20") : text += value) += ' ';
+  }
+  text.pop_back();
   std::ranges::replace(text, '\n', ' ');  // a JSON string may have one
   return text + "\n";
 }

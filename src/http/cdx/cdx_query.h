@@ -87,6 +87,7 @@ class CdxQuery {
   std::optional<int64_t> closest_ms_;
   Output output_ = Output::kStored;
   std::vector<std::string> fields_;  // empty for all
+  bool has_seven_columns_ = false;
   bool resolves_revisits_;
   bool gzip_;
 };

@@ -24,7 +24,7 @@ std::string to_own_filter(std::string_view text) {
     expression += byte;
   }
   return fmt::format("{0}{1}:{2}(?:{3}){2}", is_negated ? "!" : "", own_field_name(text.substr(0, colon)),
-                     contains ? ".*" : "", expression);
+                     contains ? "(?s:.*)" : "", expression);
 }
 
 // A JSON object, as the names and the JSON of their values.
@@ -80,8 +80,17 @@ class PlainAnswer : public OutbackAnswer {
       const std::string text = lower_case(option(name));
       return text == "default" ? "" : text;
     };
-    add_parameter("url", with_request_body(option("url"), option("method"), option("requestBody")));
-    add_parameter("matchType", choice("matchType"));
+    std::string url = option("url");
+    std::string type = choice("matchType");
+    // Only the URL's own star is a wildcard, and a body would follow it.
+    if (url.ends_with('*') && !url.starts_with("*.") && (type.empty() || type == "prefix")) {
+      url.pop_back();
+      type = "prefix";
+    }
+    if (type.empty()) type = url.starts_with("*.") ? "domain" : "exact";
+    add_parameter("url", with_request_body(url, option("method"), option("requestBody")) +
+                             (type == "prefix" ? "*" : ""));
+    add_parameter("matchType", type);
     add_parameter("sort", choice("sort"));
     const std::string closest = choice("sort") == "closest" ? option("closest") : "";
     add_parameter("closest", closest);
