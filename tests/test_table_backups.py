@@ -474,6 +474,30 @@ def test_a_restore_outlives_its_client_and_its_leader(story):
     assert story.second.run("cat", story.name).stdout == story.text()
 
 
+@on_s3
+def test_takedowns_wait_for_a_commit_and_are_added_once(story):
+    story.first.run("takedown", "add", story.name, "--prefix", "zz")
+    story.back_up()
+    story.second.run("submit", story.name, stdin=b"zz\n")
+    released, piece = threading.Event(), story.pieces(1)[0]
+
+    def stall(request):
+        if request.path.endswith(piece):
+            released.wait(60)
+
+    story.proxy.meddle = stall
+    words = "restore", story.name, story.place, "--detach"
+    jobs = [story.second.run(*words).stdout.decode().strip() for _ in range(3)]
+    story.second.run("job", "cancel", jobs[0])
+    story.second.restart(story.second.leader())
+    assert story.second.run("cat", story.name).stdout == b"zz\n"
+    released.set()
+    for job in jobs[1:]:
+        story.second.run("job", "wait", job)
+    takedowns = story.second.json("takedown", "list", story.name, "--json")["takedowns"]
+    assert [one["prefixes"] for one in takedowns] == [["zz"]]
+
+
 def test_a_restore_mends_a_table_whose_copies_have_rotted(story):
     story.back_up()
     story.restore()
@@ -484,7 +508,7 @@ def test_a_restore_mends_a_table_whose_copies_have_rotted(story):
             file.seek(path.stat().st_size // 2)
             file.write(b"rot")
     assert story.restore() == story.text()
-    story.second.run("verify", story.name)
+    story.second.run("verify", f"{story.name}@2")
 
 
 def test_over_http_a_token_must_be_for_both_tables(story):
