@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <ctime>
 
@@ -11,5 +12,9 @@ inline int64_t boot_ms() {
   clock_gettime(CLOCK_BOOTTIME, &now);
   return (now.tv_sec * 1000) + (now.tv_nsec / 1'000'000);
 }
+
+// The last moment up to which this machine may have stood still with its clocks. A lease that was asked for
+// before it proves nothing. See http/clock_witness.h.
+inline std::atomic<int64_t> clock_doubted_ms = INT64_MIN;
 
 }  // namespace prefixsort

@@ -38,6 +38,17 @@ struct Shared {
   std::atomic<int> terms = 0;  // held or being won by this node
 };
 
+// If keepers are only added, one that has yet to start does not hold up the others.
+std::vector<NodeId> keepers_within_reach(const keeper::Config& config, std::vector<NodeId> wanted,
+                                         const KeeperHealth& health) {
+  const NodeSet members = members_of(config);
+  const auto is_late = [&](NodeId node) { return !members.contains(node) && !health.level.contains(node); };
+  const size_t ready = wanted.size() - std::ranges::count_if(wanted, is_late);
+  if (ready > members.size() && std::ranges::includes(NodeSet(wanted.begin(), wanted.end()), members))
+    std::erase_if(wanted, is_late);
+  return wanted;
+}
+
 class LeaderTerm final : public Catalog::Term {
  public:
   LeaderTerm(std::shared_ptr<Shared> shared, std::shared_ptr<EtcdAccess> access, std::unique_ptr<Lease> lease)
@@ -159,14 +170,20 @@ class LeaderTerm final : public Catalog::Term {
 
   // Follows the cluster file's list of keepers, and records which are out.
   void maintain_config() {
+    constexpr int64_t kLookGapMs = 1000;
     try {
-      while (holds()) {
+      for (int64_t next_look_ms = 0; holds();) {
         const auto cluster = shared_->options.cluster();
         if (!access_->matches(*cluster)) fail(Fault::kStale, "etcd's members have changed");
         if (cluster->revision >= config_.file_revision())
           feed_->set_learners({cluster->keepers.begin(), cluster->keepers.end()});
         const KeeperHealth health = feed_->await_health();
-        while (auto next = next_config(config_, cluster->keepers, cluster->revision, health)) {
+        if (!health.failed.empty() && steady_ms() >= next_look_ms) {
+          refuse_second_founding(keepers_, *cluster, config_);
+          next_look_ms = steady_ms() + kLookGapMs;
+        }
+        while (auto next = next_config(config_, keepers_within_reach(config_, cluster->keepers, health),
+                                       cluster->revision, health)) {
           write_config(std::move(*next));
           if (config_.rules_size() == 1) log_rule(config_.rules(0));
         }
@@ -296,6 +313,8 @@ bool Catalog::has_joined(const std::string& lineage) const {
   return parse_config(lineage).founding() == state_->joined;
 }
 
+bool Catalog::has_joined_any() const { return state_->joined != kNoFounding; }
+
 void Catalog::join(const std::string& lineage) {
   if (has_joined(lineage)) return;
   const Options& options = state_->shared->options;
@@ -376,7 +395,9 @@ void Catalog::poll_keepers() {
   poll(renewal, state_->read_lease);
 }
 
-bool Catalog::is_current(Stamp stamp) { return state_->read_lease->covers(stamp, boot_ms()); }
+bool Catalog::is_current(Stamp stamp) {
+  return state_->read_lease->covers(stamp, boot_ms(), clock_doubted_ms);
+}
 
 void Catalog::refresh(KeeperSnapshot& snapshot, const std::function<bool(std::string_view)>& wanted) {
   if (snapshot.config.empty() || !state_->keeper->grants().shows(snapshot))

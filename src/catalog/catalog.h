@@ -89,6 +89,7 @@ class Catalog {
   // of another. It waits for the disk unless the node `has_joined`.
   void join(const std::string& lineage);
   bool has_joined(const std::string& lineage) const;
+  bool has_joined_any() const;
   // Call before deleting files for a leader. If this disk has writes that were given up, it may have the only
   // trace of a confirmed commit, so all of its files are first linked into another folder.
   void keep_if_given_up(const std::string& lineage);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/config/grants.h"
 #include "catalog/config/topology.h"
 #include "cli/cluster_option.h"
 #include "cli/terminal.h"
@@ -240,8 +241,12 @@ void define_rotate(CLI::App& parent) {
   add_authority_option(*command, *key);
   command->callback([key, finish, load_cluster = add_cluster_option(*command)] {
     if (finish->count() > 0) {
-      report(finish_rotation(load_cluster().path));
+      Edited edited = finish_rotation(load_cluster().path);
+      report(edited);
       tell("The old tokens and certificates are invalid.");
+      if (const size_t count = parse_grants((*edited.bundle.mutable_secrets())[kGrantsName]).size();
+          count > 0)
+        tell("{} created tokens stay valid. After a theft, check them with `prefixsort token list`.", count);
       return;
     }
     tell(

@@ -87,7 +87,8 @@ Answers exchange(const ClusterFile& cluster, const Nodes& nodes, const pb::Confi
                  int64_t timeout_ms) {
   ClusterClient client(cluster);
   pb::Request request;
-  *request.mutable_exchange_config() = with_proofs(offer, tokens_of(cluster)());
+  *request.mutable_exchange_config() = with_proofs(
+      with_proofs(offer, tokens_of(cluster)()), watch_tokens(cluster.secrets / kOfferedTokensName, false)());
   Answers answers;
   for (const auto& [node, reply] : call_nodes(client, nodes, request, timeout_ms)) {
     if (!reply.error) {
@@ -266,6 +267,11 @@ struct Proposal {
     change(next, secrets);
     next.revision = revision;
     next.check_follows(last);
+    if (ClusterFile::parse(cluster.path, base.cluster_file()).secrets != cluster.secrets && !cluster.local)
+      fail(Fault::kUsage,
+           "the edit of {} moves \"secrets\", which running nodes and etcd cannot follow: take it back. To "
+           "keep them elsewhere, make that folder a symbolic link",
+           cluster.path.string());
     check_hosts();
     if (std::ranges::mismatch(last.nodes, next.nodes, {}, &NodeConfig::rack, &NodeConfig::rack).in1 !=
         last.nodes.end())
@@ -410,6 +416,16 @@ void check_lowered_memory(const ClusterFile& last, const ClusterFile& next) try 
        error.what());
 }
 
+// A node listens as it began, and would make its own calls the new way.
+void check_changed_tls(const ClusterFile& last, const pb::ConfigBundle& next) {
+  if (file_of(next, last).tls == last.tls) return;
+  if (const Answers running = exchange(last, all_nodes(last), {}, kPullMs); !running.of.empty())
+    fail(Fault::kFailed,
+         "TLS cannot be turned on or off while {} runs, so nothing was sent: stop all nodes, and start them "
+         "on the edited file",
+         last.nodes[running.nodes()[0]].name);
+}
+
 struct Terms {
   Consent consent = Consent::kOfQuorum;
   NodeSet lost{};
@@ -433,6 +449,7 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, c
                               (terms.lost.empty() ? 1 : kRevisionsInGap);
     pb::ConfigBundle next = proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change);
     const ClusterFile& cluster = proposal.last;
+    check_changed_tls(cluster, next);
     if (pulled.is_quorum) {
       next.set_confirmed(revision);
     } else if (terms.consent == Consent::kOfQuorum) {
@@ -506,6 +523,7 @@ void change_folder(const Path& path, const ConfigChange& change, const Terms& te
   pb::ConfigBundle next =
       proposal.make(std::max(proposal.cluster.revision, proposal.last.revision) + 1, change);
   check_lowered_memory(proposal.last, ClusterFile::parse(path, next.cluster_file()));
+  check_changed_tls(proposal.last, next);
   next.set_confirmed(next.revision());
   folder.install(next);
 }
@@ -570,15 +588,21 @@ Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets
   return push_bundle(file_of(*next, cluster), *next);
 }
 
-// A leader renews its lease by itself, so the wait begins once one has the change.
+// A leader renews its lease by itself, so the wait begins once one has the change. One that cannot be found
+// has by the end of the search either fetched it from a keeper, or lost its quorum and its office.
 void outlast_leases(const Edited& edited) {
   constexpr int64_t kElectionMs = 90'000;
+  constexpr int64_t kSearchMs = 40'000;
   constexpr int64_t kClockSlackMs = 500;
   ClusterClient client(edited.cluster);
   pb::ConfigExchange offer;
   *offer.mutable_bundle() = edited.bundle;
   for (const int64_t deadline_ms = steady_ms() + kElectionMs;; pause_for_rivals()) {
-    const std::vector<NodeId> leader = {fetch_status(client, {.patience_ms = kElectionMs}).leader()};
+    const int64_t searched_ms = steady_ms() + kSearchMs;
+    std::optional<pb::StatusReply> status;
+    for (; !status && steady_ms() < searched_ms; pause_for_rivals()) status = try_status(client, kLeaderMs);
+    if (!status) break;
+    const std::vector<NodeId> leader = {status->leader()};
     if (!exchange(edited.cluster, leader, offer, kPushMs).of.empty()) break;
     if (steady_ms() > deadline_ms)
       fail(Fault::kUnreachable,

@@ -27,7 +27,7 @@ bool has_caught_up(NodeId keeper, const keeper::Answer& answer) {
   };
   keeper::Config config;
   return answer.verified() && config.ParseFromString(answer.config()) &&
-         std::ranges::all_of(config.rules(), counts);
+         members_of(config).contains(keeper) && std::ranges::all_of(config.rules(), counts);
 }
 
 namespace {

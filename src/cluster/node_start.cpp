@@ -45,7 +45,8 @@ void await_agreement(AgreedConfig& agreed, NodeId self, const ClusterFile& propo
   network.serve([&, &sync = *sync](const std::shared_ptr<Incoming>& call) {
     answer_or_refuse(*call, [&] {
       const auto request = parse<pb::Request>(call->body);
-      if (request.has_exchange_config()) return sync.exchange(request.exchange_config()).SerializeAsString();
+      if (request.has_exchange_config())
+        return sync.exchange(request.exchange_config(), call->from.node).SerializeAsString();
       if (!request.has_find_leader()) throw Error(Fault::kUnreachable, advice);
       pb::LeaderHint hint;
       hint.set_obstacle(advice);

@@ -265,7 +265,9 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
   if (is_gone)
     for (const NodeId node : down_with(cluster, holder)) set_drained(cluster, node, true);
   refuse_down_stand_in(cluster, status);
-  if (keeper) refuse_unfilled_keeper(client, cluster, status);
+  // The catalogue's rule need not change for one that it has never named.
+  const auto lacks_holder = [&](const NodeSet& members) { return !members.contains(holder); };
+  if (keeper && !keepers_agree(client, before, lacks_holder)) refuse_unfilled_keeper(client, cluster, status);
 }
 
 bool move_lost_members(ClusterFile& cluster, const NodeSet& lost) {
@@ -333,8 +335,11 @@ void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster, 
   await_members(before, cluster, deadline_ms);
   ClusterClient client(cluster);
   const NodeSet wanted(cluster.keepers.begin(), cluster.keepers.end());
+  const NodeSet former(before.keepers.begin(), before.keepers.end());
+  const auto is_dropped = [&](NodeId node) { return former.contains(node) && !wanted.contains(node); };
   const auto fit = [&](const NodeSet& members) {
-    if (cluster.keepers != before.keepers) return members == wanted;
+    if (!std::ranges::includes(former, wanted) || std::ranges::any_of(members, is_dropped))
+      return members == wanted;
     return wanted.contains(old_node) || !members.contains(old_node);
   };
   await("the new keeper", deadline_ms, [&] { return keepers_agree(client, cluster, fit); });

@@ -54,6 +54,25 @@ void switch_to_announced(Secrets& secrets, const std::string& name) {
   secrets.erase(name + kNextEnding);
 }
 
+void end_old_tokens(Secrets& secrets) {
+  constexpr size_t kMostEndedBytes = 2048;  // a listener tries each on a stranger's hello
+  if (const auto old = secrets.find(std::string(kTokenName) + kOldEnding); old != secrets.end()) {
+    std::string& ended = secrets[kEndedTokensName];
+    if (const size_t cut = ended.find(kTokenSeparator, kMostEndedBytes); cut != std::string::npos)
+      ended.resize(cut);
+    if (!ended.empty()) ended.insert(0, kTokenSeparator);
+    ended.insert(0, old->second);
+  }
+  for (const std::string& name : token_names(secrets)) secrets.erase(name + kOldEnding);
+}
+
+// Nodes that run the new token answer only those who have it, even if this command is cut short.
+void note_offered(const ClusterFile& cluster, std::string token) {
+  const Path path = cluster.secrets / kOfferedTokensName;
+  if (exists(path)) token.append(kTokenSeparator).append(read_file(path));
+  write_for_owner(path, token);
+}
+
 Stage stage_in(const Path& cluster_path) {
   const ConfigFolder folder(cluster_path);
   return stage_of({folder.bundle().secrets().begin(), folder.bundle().secrets().end()});
@@ -131,6 +150,7 @@ Edited begin_rotation(const Path& cluster_path, const std::optional<Path>& autho
   const auto conclude = [&](Edited edited) {
     require_no_refusal(edited);
     unfinished.end();
+    remove(edited.cluster.secrets / kOfferedTokensName);
     return edited;
   };
   if (stage_in(cluster_path) == Stage::kOpen && unfinished.is_begun())
@@ -141,6 +161,7 @@ Edited begin_rotation(const Path& cluster_path, const std::optional<Path>& autho
       fail(Fault::kFailed, "the last rotation is still open: run `prefixsort cluster rotate --finish` first");
     check_authority_key(secrets, find_authority_key(cluster, authority_key));
     for (const std::string& name : token_names(secrets)) announce(secrets, name);
+    note_offered(cluster, last_announced(secrets, kTokenName));
     announced = secrets;
   }));
   unfinished.begin(last_announced(announced, kTokenName));
@@ -166,7 +187,7 @@ Edited finish_rotation(const Path& cluster_path) {
       if (secrets[kTokenName] != token || stage_of(secrets) == Stage::kAnnounced)
         fail(Fault::kFailed, "another rotation has begun meanwhile");
       drop_old_authorities(secrets);
-      for (const std::string& name : token_names(secrets)) secrets.erase(name + kOldEnding);
+      end_old_tokens(secrets);
     });
   }
   if (stage_of({edited.bundle.secrets().begin(), edited.bundle.secrets().end()}) != Stage::kNone)

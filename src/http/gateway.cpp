@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/disk_call.h"
 #include "base/usage.h"
+#include "catalog/config/tokens.h"
 #include "client/reading/view_cache.h"
 #include "http/http_error.h"
 #include "net/direct_lines.h"
@@ -90,11 +91,17 @@ std::shared_ptr<const Grant> Gateway::access_of(const RequestHead& request) cons
 
 bool Gateway::await_current_tokens() const {
   constexpr int64_t kLookEveryMs = 20;
-  for (int64_t waited_ms = 0; !agreed_.is_current(); waited_ms += kLookEveryMs) {
+  for (int64_t waited_ms = 0; !agreed_.is_current() || agreed_.is_in_doubt(); waited_ms += kLookEveryMs) {
     if (waited_ms > kClientPatienceMs) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(kLookEveryMs));
   }
   return true;
+}
+
+void Gateway::check_clock() { witness_.compare(*agreed_.cluster(), *client()->lines()); }
+
+bool Gateway::has_latest_token(const RequestHead& request) const {
+  return is_token(request.token(), {latest_token(agreed_.get()->bundle)});
 }
 
 // The cluster file changes when nodes are added or drained.

@@ -5,6 +5,7 @@
 
 #include "catalog/config/agreed_config.h"
 #include "client/cluster_client.h"
+#include "http/clock_witness.h"
 #include "http/lookup_share.h"
 #include "http/lookup_statistics.h"
 #include "http/request_head.h"
@@ -27,6 +28,9 @@ class Gateway {
   // Waits a while for the node to be sure that `access_of` goes by the current tokens. With a lease it only
   // reads the clock.
   bool await_current_tokens() const;
+  // Call it before a request relies on any lease.
+  void check_clock();
+  bool has_latest_token(const RequestHead& request) const;
 
   std::shared_ptr<ClusterClient> client();
   // Drops what has gone unused. True once there is no client left.
@@ -94,6 +98,7 @@ class Gateway {
   Quota transfers_;  // that have a turn or wait for one, and waits for jobs
   size_t most_upload_threads_;
   std::mutex large_upload_;
+  ClockWitness witness_{host_.self};
   LookupStatistics lookups_;
   LookupShare lookup_share_;
   std::mutex mutex_;

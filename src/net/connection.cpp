@@ -74,7 +74,9 @@ void Connection::guarded(void (Connection::*step)()) {
     // Strangers are not logged: they could fill the disk.
     if (error.fault() == Fault::kCorrupt && peer().node != kNoNode)
       log("connection_damaged", "closed a connection with node {}: {}", peer().node, error.what());
-    was_refused_ = dynamic_cast<const HandshakeRefused*>(&error) != nullptr;
+    const auto* refusal = dynamic_cast<const HandshakeRefused*>(&error);
+    was_refused_ = refusal != nullptr;
+    has_ended_secret_ = was_refused_ && refusal->has_ended_secret;
     close(error.what(), Outage::kBreak);
   }
 }

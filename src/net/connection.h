@@ -86,6 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int64_t round_trip_ms() const { return round_trip_ms_; }
   const std::string& secret() const { return secret_; }
   bool was_refused() const { return was_refused_; }
+  bool has_ended_secret() const { return has_ended_secret_; }
   bool established() const { return !handshake_; }
   bool is_inside_frame() const { return inside_frame_; }
   bool serves_client() const { return client_host_.has_value(); }
@@ -111,6 +112,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool begun_ = false;
   bool is_listed_busy_ = false;
   bool was_refused_ = false;
+  bool has_ended_secret_ = false;
   bool write_scheduled_ = false;
   bool inside_frame_ = false;
   int64_t deadline_ms_ = 0;    // for the connect, the handshake, or more of the frame being read

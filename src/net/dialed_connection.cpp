@@ -70,6 +70,7 @@ void DialedConnection::end(Call& call, const std::string& reason, Outage outage)
                            fmt::format("cannot reach node {}{}: {}", peer().node, place, reason));
   call.reply.outage = outage;
   call.reply.refused = was_refused();
+  call.reply.has_ended_secret = has_ended_secret();
   end(call);
 }
 

@@ -7,6 +7,7 @@
 // A proof is the first 8 bytes of an HMAC-SHA-256, under the secret, of all
 // that went before. The hello goes ahead of TLS so that the listener knows who pays before it writes a
 // byte; TLS's pre-shared key is an HMAC of the hello, so a changed hello fails there too.
+// The refusal of an ended secret is a whole Welcome with its proof, since it stops the dialer's node.
 
 #include "net/handshake.h"
 
@@ -30,7 +31,7 @@ constexpr char kForWelcome = 'w';
 constexpr char kForProof = 'p';
 constexpr char kForTlsKey = 'k';
 
-enum class Refusal : char { kNone, kVersion, kSecret, kTls, kTarget };
+enum class Refusal : char { kNone, kVersion, kSecret, kTls, kTarget, kEnded };
 
 const char* describe(Refusal refusal) {
   switch (refusal) {
@@ -38,6 +39,9 @@ const char* describe(Refusal refusal) {
       return "the two ends run different versions of prefixsort; install the same one on both";
     case Refusal::kSecret:
       return "the cluster secret differs between the two ends; copy the same secret to both";
+    case Refusal::kEnded:
+      return "the cluster secret differs between the two ends, since a rotation has ended this one; copy the "
+             "cluster's current folder here";
     case Refusal::kTls:
       return "one end uses TLS and the other does not; give both the same cluster file";
     case Refusal::kTarget:
@@ -127,8 +131,10 @@ bool Handshake::greet(std::string_view& input, std::string& output) {
   }
   fill_to(transcript_, kWelcomeEnd, input);
   const auto welcome = read<Welcome>(std::string_view(transcript_).substr(kHelloEnd));
-  if (welcome.refusal != Refusal::kNone) throw HandshakeRefused(describe(welcome.refusal));
+  const bool has_ended = welcome.refusal == Refusal::kEnded;
+  if (welcome.refusal != Refusal::kNone && !has_ended) throw HandshakeRefused(describe(welcome.refusal));
   if (!await_proof(kForWelcome, kWelcomeEnd, input)) return false;
+  if (has_ended) throw HandshakeRefused(describe(welcome.refusal), true);
   peer_.incarnation = welcome.incarnation;
   return true;
 }
@@ -143,7 +149,13 @@ bool Handshake::answer_hello(std::string_view& input, std::string& output) {
     secret_ = secret;
     return is_proven(kForHello);
   };
-  if (std::ranges::none_of(options_.secrets(), proves_hello)) refuse(Refusal::kSecret, output);
+  if (std::ranges::none_of(options_.secrets(), proves_hello)) {
+    if (std::ranges::none_of(options_.ended_secrets(), proves_hello)) refuse(Refusal::kSecret, output);
+    transcript_ += bytes_of(Welcome{.refusal = Refusal::kEnded});
+    append_proof(kForWelcome);
+    output += transcript_.substr(kHelloEnd);
+    throw Error(Fault::kUnreachable, describe(Refusal::kSecret));
+  }
   if (hello.job != 0 && hello.node != kNoNode && !hellos_->is_new(hello.nonce))
     fail(Fault::kUnreachable, "its hello is a replay");
   charge_ = Charge::of_tag(hello.job, hello.counter);

@@ -11,7 +11,10 @@
 namespace prefixsort {
 
 struct HandshakeRefused : Error {
-  explicit HandshakeRefused(const char* why) : Error(Fault::kUnreachable, why) {}
+  explicit HandshakeRefused(const char* why, bool has_ended = false)
+      : Error(Fault::kUnreachable, why), has_ended_secret(has_ended) {}
+
+  bool has_ended_secret;
 };
 
 // The last hellos that a listener has had a job pay for, so that a recording of one costs that job nothing.

@@ -30,6 +30,8 @@ struct NetworkOptions {
   std::function<bool(const std::string&)> may_relay = [](const std::string&) { return true; };
   // While it is true, a client that has yet to get a reply is given up after seconds of silence.
   std::function<bool()> lacks_reply_room = [] { return false; };
+  // A listener refuses these too, but proves that it has had them.
+  std::function<std::vector<std::string>()> ended_secrets = [] { return std::vector<std::string>(); };
 };
 
 // Heartbeats, commands and questions to the leader have a connection of their own, so that they never queue
@@ -52,9 +54,10 @@ struct Reply {
   uint64_t reply_wire_bytes = 0;
   int64_t round_trip_ms = 0;  // of its connection, when that was made
   Outage outage = Outage::kNone;
-  bool refused = false;   // the peer runs, but has other secrets, settings or another release
-  bool rerouted = false;  // it failed, but the next call takes another way
-  bool relayed = false;   // so it cost as much again on a second hop
+  bool refused = false;           // the peer runs, but has other secrets, settings or another release
+  bool has_ended_secret = false;  // it has refused, and proved that the secret shown has ended
+  bool rerouted = false;          // it failed, but the next call takes another way
+  bool relayed = false;           // so it cost as much again on a second hop
   std::shared_ptr<const void> kept_until_sent;  // see Incoming
 };
 

@@ -1,5 +1,7 @@
 #include "node/config_sync.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -62,7 +64,7 @@ void ConfigSync::consider(const pb::ConfigExchange& offer) {
   if (prevails(offer, agreed_.get()->bundle)) agreed_.take(offer.bundle());
 }
 
-pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
+pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer, NodeId caller) {
   const bool is_local = agreed_.cluster()->local;
   if (is_local && needs_disk(offer)) agreed_.follow_files();
   // A claim of no revision asks for the cluster file alone.
@@ -71,17 +73,23 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
     answer.mutable_bundle()->set_cluster_file(agreed_.get()->bundle.cluster_file());
     return answer;
   }
-  // Without a lease, the caller's token may have ended. One that has the latest can learn nothing here.
-  const bool is_trusted = agreed_.is_current() ? proves_any(offer, agreed_.get()->tokens)
-                                               : proves_any(offer, {latest_token(agreed_.get()->bundle)});
+  // An older token may have been stolen. A node that has only that gets the new one at its own address.
+  const auto state = agreed_.get();
+  const bool is_trusted =
+      proves_any(offer, is_local ? state->tokens : std::vector{latest_token(state->bundle)});
+  if (!is_trusted && caller < state->cluster.nodes.size()) {
+    const std::scoped_lock lock(laggards_mutex_);
+    for (const std::string& token : state->tokens)
+      if (proves_any(offer, {token})) laggards_[caller] = token;
+  }
   if (!needs_disk(offer)) {
     pb::ConfigExchange answer = own_offer(false);
     return is_trusted && prevails(answer, offer.bundle()) ? own_offer(true) : answer;
   }
   if (!is_trusted)
     fail(Fault::kFailed,
-         "it cannot reach most keepers, and until then takes only the latest token: start them, or run this "
-         "on a host");
+         "the secrets are being rotated, so it takes only the latest token: copy the cluster's folder from a "
+         "host, or from where the rotation was begun");
   pb::ConfigClaim claim;
   if (!is_local && has_files(offer) && !offer.has_claim()) {
     consider(offer);
@@ -111,19 +119,30 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
   return answer;
 }
 
-// The peer may have missed a rotation. It cannot fetch that from keepers which need it for their own lease.
-void ConfigSync::send_under_old_token(NodeId peer) {
+void ConfigSync::send_under(const std::string& token, NodeId peer) {
   const auto state = agreed_.get();
-  if (state->tokens.size() < 2 || agreed_.is_current()) return;
-  Network network({.secrets = [&] { return std::vector{state->tokens[1]}; },
+  Network network({.secrets = [&] { return std::vector{token}; },
                    .tls = state->cluster.tls,
                    .address_of = [&](NodeId node) { return state->cluster.nodes.at(node).address; }});
   call<pb::ConfigExchange>(network, peer, request_of(with_proofs(own_offer(true), state->tokens)),
                            {.timeout_ms = kAnswerMs});
 }
 
+void ConfigSync::send_to_laggard() try {
+  std::unique_lock lock(laggards_mutex_);
+  if (laggards_.empty()) return;
+  const auto laggard =
+      laggards_.extract(std::next(laggards_.begin(), static_cast<ptrdiff_t>(random_id() % laggards_.size())));
+  lock.unlock();
+  send_under(laggard.mapped(), laggard.key());
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnreachable) log("cluster_file_not_shared", "{}", error.what());
+}
+
 void ConfigSync::weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally& tally) try {
-  if (reply.refused) send_under_old_token(peer);
+  // The peer may have missed a rotation.
+  if (const auto state = agreed_.get(); reply.refused && state->tokens.size() > 1 && !agreed_.is_current())
+    send_under(state->tokens[1], peer);
   if (reply.error) throw Error(*reply.error);
   const auto answer = parse<pb::ConfigExchange>(reply.body);
   const bool votes = is_keeper(*agreed_.cluster(), peer);
@@ -136,7 +155,7 @@ void ConfigSync::weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally&
                   {{}, silence_limit_ms(own->cluster.nodes.size()), Lane::kControl}, [](const Reply&) {});
   if (own->bundle.checksum() != answer.bundle().checksum() && !replaces(own->bundle, answer.bundle())) return;
   if (votes) tally.consents.insert(peer);
-  agreed_.extend_lease(asked_ms + answer.current_ms());
+  agreed_.extend_lease(asked_ms, answer.current_ms());
   // Keepers that went by one another's leases would only see them run down.
   tally.has_renewed |= !is_keeper(own->cluster, self_) &&
                        2 * answer.current_ms() > secrets_lease_ms(own->cluster.nodes.size());
@@ -151,6 +170,10 @@ bool ConfigSync::renew(const Ids& peers, int64_t timeout_ms) {
   const ClusterFile& cluster = before->cluster;
   const pb::Request request = request_of(with_proofs(own_offer(false), before->tokens));
   Calls calls(network_, [] {});
+  // Such a refusal counts even if it comes after those who have missed the rotation too.
+  calls.on_each_reply([&agreed = agreed_, token = before->tokens[0]](const Reply& reply) {
+    if (reply.has_ended_secret) agreed.note_ended(token);
+  });
   for (const NodeId peer : std::set<NodeId>(peers.begin(), peers.end()))
     if (peer != self_ && peer < cluster.nodes.size())
       calls.start(peer, peer, request, {{}, timeout_ms, Lane::kControl});
@@ -164,7 +187,7 @@ bool ConfigSync::renew(const Ids& peers, int64_t timeout_ms) {
       return tally.has_renewed ||
              renew({now->cluster.keepers.begin(), now->cluster.keepers.end()}, timeout_ms);
     if (!has_most() || !has_confirmed_keepers(before->bundle, tally.consents)) continue;
-    agreed_.extend_lease(asked_ms + secrets_lease_ms(cluster.nodes.size()));
+    agreed_.extend_lease(asked_ms, secrets_lease_ms(cluster.nodes.size()));
     tally.has_renewed = true;
   }
   is_disputed_ = !tally.has_renewed && !has_most() && 2 * tally.answers > cluster.keepers.size();
@@ -179,14 +202,17 @@ void ConfigSync::catch_up() {
 
 void ConfigSync::step(const Office& office) {
   const int64_t began_ms = boot_ms();
-  if (began_ms < next_ms_) return;
+  send_to_laggard();
+  const int64_t doubted_ms = clock_doubted_ms;
+  const bool has_new_doubt = began_ms > doubted_ms && std::exchange(doubted_ms_, doubted_ms) != doubted_ms;
+  if (began_ms < next_ms_ && !has_new_doubt) return;
   const auto cluster = agreed_.cluster();
   const size_t nodes = cluster->nodes.size();
   next_ms_ = began_ms + jittered(heartbeat_ms(nodes) / 2);
   if (cluster->local) return agreed_.follow_files();
 
   const bool leads = office.leader == self_;
-  const bool asks_all = leads || is_keeper(*cluster, self_);
+  const bool asks_all = leads || is_keeper(*cluster, self_) || has_new_doubt;
   Ids peers(cluster->keepers.begin(), cluster->keepers.end());
   if (office.leader < nodes) peers.push_back(office.leader);
   const NodeId informant = informant_ != kNoNode ? informant_ : peers[random_id() % peers.size()];
@@ -195,21 +221,38 @@ void ConfigSync::step(const Office& office) {
   if (!agreed_.is_current()) peers.push_back(random_id() % nodes);
   renew(peers, asks_all ? silence_limit_ms(kKeeperPace) : silence_limit_ms(nodes));
   // A cluster serves without most of the file's keepers after `recover`, or before added ones have started.
-  if (office.is_held() && !is_disputed_) agreed_.extend_lease(began_ms + secrets_lease_ms(nodes));
+  if (office.is_held() && !is_disputed_) agreed_.extend_lease(began_ms, secrets_lease_ms(nodes));
 
-  const bool is_fresh = 2 * agreed_.current_ms() > secrets_lease_ms(nodes);
+  const bool is_fresh = 2 * agreed_.current_ms() > secrets_lease_ms(nodes) && !agreed_.is_in_doubt();
   informant_ = is_fresh ? informant : kNoNode;
   if (is_fresh && next_ms_ != 0)
     next_ms_ = began_ms + (asks_all ? kKeeperRenewalMs : secrets_lease_ms(nodes) / 4);
   // One that seems absent may run, on a file so old that it names no node to ask.
   if (const Ids absent = leads ? office.long_absent() : Ids(); !absent.empty())
     ask(absent[random_id() % absent.size()]);
-  // A command may have been cut short in this folder, or the operator may have copied a later one here.
-  if (finish_install(*cluster) || !agreed_.is_current()) {
-    pb::ConfigExchange cached;
-    *cached.mutable_bundle() = ConfigFolder(cluster->path).bundle();
-    consider(cached);
-  }
+  mend_folder(*cluster);
+}
+
+// A command may have been cut short in this folder, or the operator may have copied another one here.
+void ConfigSync::mend_folder(const ClusterFile& cluster) {
+  const auto differs = [&](const char* name) {
+    const Path path = cluster.secrets / name;
+    const auto own = agreed_.get();
+    const auto agreed = own->bundle.secrets().find(name);
+    return agreed != own->bundle.secrets().end() && ::access(path.c_str(), R_OK) == 0 &&
+           read_file(path) != agreed->second;
+  };
+  const bool has_other_certificate =
+      std::ranges::any_of(std::array{kAuthorityName, kCertificateName, kKeyName}, differs);
+  if (!finish_install(cluster) && agreed_.is_current() && !has_other_certificate) return;
+  pb::ConfigExchange cached;
+  *cached.mutable_bundle() = ConfigFolder(cluster.path).bundle();
+  consider(cached);
+  // etcd and HTTPS read the certificates from there. Another cluster's folder is meant for the next start.
+  const std::scoped_lock lock(mutex_);
+  if (const auto own = agreed_.get(); has_other_certificate && agreed_.is_current() &&
+                                      identity_of(cached.bundle()) == identity_of(own->bundle))
+    agreed_.take(own->bundle);
 }
 
 // Levels the two nodes' bundles.

@@ -21,13 +21,13 @@ class ConfigSync {
       : agreed_(agreed), network_(network), self_(self) {}
 
   // Takes the offer if it prevails, and answers with this node's bundle. Throws if it cannot be stored.
-  pb::ConfigExchange exchange(const pb::ConfigExchange& offer);
+  pb::ConfigExchange exchange(const pb::ConfigExchange& offer, NodeId caller);
   static bool needs_disk(const pb::ConfigExchange& offer);
 
   // Asks the keepers. Returns once most have answered, or after two seconds.
   void catch_up();
   // Whether most keepers have answered lately, but not with the bundle that this node runs.
-  bool is_disputed() const { return is_disputed_; }
+  bool is_disputed() const { return is_disputed_ || agreed_.is_shut_out(); }
 
   struct Office {
     NodeId leader = kNoNode;
@@ -49,7 +49,9 @@ class ConfigSync {
   bool renew(const Ids& peers, int64_t timeout_ms);
   void weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally& tally);
   void ask(NodeId peer);
-  void send_under_old_token(NodeId peer);
+  void send_under(const std::string& token, NodeId peer);
+  void send_to_laggard();
+  void mend_folder(const ClusterFile& cluster);
 
   AgreedConfig& agreed_;
   Network& network_;
@@ -57,7 +59,10 @@ class ConfigSync {
   std::mutex mutex_;  // for claims, and for taking bundles
   std::atomic<bool> is_disputed_ = false;
   std::atomic<int64_t> next_ms_ = 0;
-  NodeId informant_ = kNoNode;  // who last passed on a lease
+  std::mutex laggards_mutex_;
+  std::map<NodeId, std::string> laggards_;  // nodes that lack the latest token, and one that they have
+  int64_t doubted_ms_ = INT64_MIN;          // the last doubt of the clock that has hastened a step
+  NodeId informant_ = kNoNode;              // who last passed on a lease
 };
 
 }  // namespace prefixsort

@@ -29,7 +29,8 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
                },
            .node_count = [this] { return cluster.get()->nodes.size(); },
            .may_relay = [agreed = file.agreed](const std::string& token) { return agreed->accepts(token); },
-           .lacks_reply_room = [this] { return reply_room.has_waiters(); }}) {}
+           .lacks_reply_room = [this] { return reply_room.has_waiters(); },
+           .ended_secrets = [agreed = file.agreed] { return agreed->get()->ended_tokens; }}) {}
 
 pb::Receipt NodeContext::receipt(const pb::FileName& file) const {
   pb::Receipt receipt = store.receipt(file);

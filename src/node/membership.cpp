@@ -154,7 +154,7 @@ Ids Membership::long_absent() {
 void Membership::renew_config() {
   const auto is_held = [this] {
     const std::lock_guard lock(mutex_);
-    return own_leader_ && own_leader_->running() && own_term_->holds();
+    return own_leader_ && own_leader_->running() && own_term_->holds() && own_term_->proof()();
   };
   config_.step({.leader = leader_, .is_held = is_held, .long_absent = [this] { return long_absent(); }});
 }

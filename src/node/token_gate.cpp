@@ -15,7 +15,8 @@ constexpr size_t kBytesPerCall = 1024;
 // What it takes to get a quorum back, and to see why there is none.
 bool works_without_lease(const pb::Request& request) {
   return request.has_exchange_config() || request.has_catalog() || request.has_find_leader() ||
-         request.has_heartbeat() || request.has_hand_over() || request.has_get_status();
+         request.has_heartbeat() || request.has_hand_over() || request.has_get_status() ||
+         request.has_read_clock();
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ constexpr int64_t kCheckEveryMs = 100;
 void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options) {
   ++in_flight_;
   network_.call(peer, request.SerializeAsString(), options, [inbox = inbox_, tag](Reply reply) {
+    if (inbox->observe) inbox->observe(reply);
     {
       const std::lock_guard lock(inbox->mutex);
       inbox->replies.push_back({tag, std::move(reply)});

@@ -22,6 +22,8 @@ class Calls {
   // `check` is called while waiting, and may throw to stop.
   Calls(Network& network, std::function<void()> check) : network_(network), check_(std::move(check)) {}
 
+  // It sees the replies to later calls, on the network's thread, even after this is destroyed.
+  void on_each_reply(std::function<void(const Reply&)> observe) { inbox_->observe = std::move(observe); }
   void start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options);
   size_t in_flight() const { return in_flight_; }
   Finished next();
@@ -35,6 +37,7 @@ class Calls {
     std::mutex mutex;
     std::condition_variable arrived;
     std::deque<Finished> replies;
+    std::function<void(const Reply&)> observe;
   };
 
   Network& network_;

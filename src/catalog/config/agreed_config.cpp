@@ -4,6 +4,8 @@
 //   agreed/secrets/   the secrets as files, only if the host's folder is read-only
 #include "catalog/config/agreed_config.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +18,7 @@
 #include "catalog/boot_clock.h"
 #include "catalog/config/reloading.h"
 #include "catalog/config/tokens.h"
+#include "catalog/founding.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -30,6 +33,18 @@ uint64_t mark_of_token(const pb::ConfigBundle& bundle) {
 bool has_all_nodes_of(const ClusterFile& later, const ClusterFile& earlier) {
   return std::ranges::mismatch(earlier.nodes, later.nodes, {}, &NodeConfig::address, &NodeConfig::address)
              .in1 == earlier.nodes.end();
+}
+
+// Or each process would order the secrets anew, and have to write them again, even to a full disk.
+std::string in_fixed_order(const pb::RememberedConfig& memory) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    memory.SerializeToCodedStream(&coded);
+  }
+  return bytes;
 }
 
 // The other folder has the bundle too, and so have the keepers.
@@ -63,6 +78,9 @@ pb::ConfigBundle AgreedConfig::choose_first() {
   const bool has_memory = exists(data_folder_ / kMemoryName);
   if (!has_memory || !memory.ParseFromString(read_file(data_folder_ / kMemoryName)) ||
       !is_intact(memory.bundle()) || identity_of(memory.bundle()) != identity) {
+    const Founding served = read_founding(served_file(file_));
+    has_foreign_folder_ =
+        has_memory && served != kNoFounding && !may_join(read_founding(founding_file(data_folder_)), served);
     const ConfigFolder folder(file_.path);
     const bool is_upgrade = !has_memory && exists(data_folder_ / "data");
     return is_upgrade ? folder.as_earlier_releases_ran_it() : folder.bundle();
@@ -100,6 +118,7 @@ void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
       .cluster = ClusterFile::parse(file_.path, bundle.cluster_file()),
       .tokens = tokens_in(bundle, kTokenName),
       .read_only_tokens = tokens_in(bundle, kReadOnlyTokenName),
+      .ended_tokens = tokens_in(bundle, kEndedTokensName),
       .grants = parse_grants(bundle.secrets().contains(kGrantsName) ? bundle.secrets().at(kGrantsName) : "")};
   if (next.tokens.empty()) fail(Fault::kMissing, "{} is missing", file_.token_file().string());
   next.cluster.secrets = secrets_;
@@ -108,6 +127,7 @@ void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
     fail(Fault::kFailed, "revision {} of {} drops nodes, so it counts only once the node is restarted",
          bundle.revision(), file_.path.string());
   const std::lock_guard lock(mutex_);
+  if (state_ && state_->tokens[0] != next.tokens[0]) is_shut_out_ = false;
   state_ = std::make_shared<const State>(std::move(next));
 }
 
@@ -124,7 +144,7 @@ void AgreedConfig::remember(const pb::ConfigBundle& bundle) {
   pb::RememberedConfig memory;
   *memory.mutable_bundle() = bundle;
   memory.mutable_known_tokens()->Assign(known_tokens_.begin(), known_tokens_.end());
-  const auto write = [path = data_folder_ / kMemoryName, bytes = memory.SerializeAsString()] {
+  const auto write = [path = data_folder_ / kMemoryName, bytes = in_fixed_order(memory)] {
     make_folder(path.parent_path());
     write_if_changed(path, bytes);
   };
@@ -132,6 +152,7 @@ void AgreedConfig::remember(const pb::ConfigBundle& bundle) {
     write();
     return write_secrets(secrets_, bundle);
   }
+  if (has_foreign_folder_) return;
   // A data disk that hangs or has failed must not keep the node from being drained.
   const auto task = std::make_shared<std::packaged_task<void()>>([write] {
     // This thread is older than the one that waits for the node's signals.
@@ -184,14 +205,30 @@ void AgreedConfig::follow_files() {
     if (is_reading) return;  // the files may end a token
   }
   file_versions_ = versions;
-  extend_lease(began_ms + secrets_lease_ms(cluster()->nodes.size()));
+  extend_lease(began_ms, secrets_lease_ms(cluster()->nodes.size()));
 }
 
-int64_t AgreedConfig::current_ms() const { return std::max<int64_t>(0, lease_end_ms_ - boot_ms()); }
+int64_t AgreedConfig::current_ms() const {
+  return is_shut_out_ ? 0 : std::max<int64_t>(0, lease_end_ms_ - boot_ms());
+}
 
-void AgreedConfig::extend_lease(int64_t until_boot_ms) {
+bool AgreedConfig::is_in_doubt() const { return renewed_ms_ <= clock_doubted_ms; }
+
+void AgreedConfig::extend_lease(int64_t asked_boot_ms, int64_t lease_ms) {
+  if (lease_ms <= 0) return;
   const std::lock_guard lock(mutex_);
-  lease_end_ms_ = std::max<int64_t>(lease_end_ms_, until_boot_ms);
+  lease_end_ms_ = std::max<int64_t>(lease_end_ms_, asked_boot_ms + lease_ms);
+  renewed_ms_ = std::max<int64_t>(renewed_ms_, asked_boot_ms);
+}
+
+void AgreedConfig::note_ended(const std::string& token) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (state_->tokens[0] != token || is_shut_out_.exchange(true)) return;
+  }
+  log("secrets_ended",
+      "this node has missed a rotation, so it serves nothing: copy the cluster's current folder to {}",
+      file_.path.parent_path().string());
 }
 
 // In this order, since a lease is extended only after the bundle that it is for has been taken.

@@ -22,6 +22,7 @@ class AgreedConfig {
     ClusterFile cluster;
     std::vector<std::string> tokens;  // the one to show comes first
     std::vector<std::string> read_only_tokens;
+    std::vector<std::string> ended_tokens;
     Grants grants;
   };
 
@@ -44,7 +45,13 @@ class AgreedConfig {
   // What is left of the lease.
   int64_t current_ms() const;
   bool is_current() const { return current_ms() > 0; }
-  void extend_lease(int64_t until_boot_ms);
+  // Whether it was last renewed before the clock may have stood still.
+  bool is_in_doubt() const;
+  void extend_lease(int64_t asked_boot_ms, int64_t lease_ms);
+  // A peer has proved that a rotation has ended this token. If it is the node's, the cluster has gone on
+  // without it, so it has no lease, whoever else has missed that too.
+  void note_ended(const std::string& token);
+  bool is_shut_out() const { return is_shut_out_; }
   // Whether this is a full token, and known not to have ended.
   bool accepts(const std::string& token) const;
 
@@ -59,8 +66,11 @@ class AgreedConfig {
   const Path data_folder_;
   const Path secrets_;  // where etcd and HTTPS read the certificates
   std::set<uint64_t> known_tokens_;
+  bool has_foreign_folder_ = false;
   std::atomic<bool> has_pinned_nodes_ = false;
   std::atomic<int64_t> lease_end_ms_ = 0;
+  std::atomic<int64_t> renewed_ms_ = 0;
+  std::atomic<bool> is_shut_out_ = false;
   std::mutex files_mutex_;
   std::vector<uint64_t> file_versions_;    // that were last read
   std::vector<uint64_t> failed_versions_;  // that were last logged

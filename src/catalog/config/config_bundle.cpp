@@ -22,7 +22,7 @@ constexpr int kMostAncestors = 256;
 // In an order in which no token that stays valid is ever missing.
 std::vector<Path> shared_secrets(const Path& folder) {
   std::vector<Path> paths = {folder / kAuthorityName, folder / kKeyName, folder / kCertificateName,
-                             folder / kGrantsName};
+                             folder / kGrantsName, folder / kEndedTokensName};
   for (const Path& token : {folder / kTokenName, folder / kReadOnlyTokenName})
     paths.insert(paths.end(), {token.string() + kOldEnding, token, token.string() + kNextEnding});
   return paths;
@@ -87,7 +87,7 @@ std::vector<Path> find_strays(const ClusterFile& cluster, const pb::ConfigBundle
   std::vector<Path> paths = shared_secrets(cluster.secrets);
   std::erase_if(paths, [&](const Path& path) {
     return (path.extension() != kOldEnding && path.extension() != kNextEnding &&
-            path.filename() != kGrantsName) ||
+            path.filename() != kGrantsName && path.filename() != kEndedTokensName) ||
            record.secrets().contains(path.filename().string()) || !exists(path);
   });
   return paths;
@@ -304,10 +304,14 @@ std::vector<Path> bundle_files(const ClusterFile& cluster) {
   return paths;
 }
 
-bool finish_install(const ClusterFile& cluster) {
+bool finish_install(const ClusterFile& cluster) try {
   if (::access(pending_file(cluster).c_str(), R_OK) != 0) return false;
   const ConfigFolder folder(cluster.path);
   return true;
+} catch (const Error& error) {
+  // A full disk must not stop the `rm` that makes room. Commands that change the folder try again, and fail.
+  if (error.fault() != Fault::kDisk) throw;
+  return false;
 }
 
 void sync_config(const ClusterFile& cluster) {

@@ -15,6 +15,11 @@ constexpr const char* kOldEnding = ".old";
 // Such a file has several tokens, with this between them, once a rotation has been repeated.
 constexpr std::string_view kTokenSeparator = "\n--\n";
 
+// The last full tokens that rotations have ended, by which nodes prove that to a host which still has one.
+constexpr const char* kEndedTokensName = "ended-tokens";
+// In the folder from which a rotation was begun, and in no bundle: the new tokens that it has offered.
+constexpr const char* kOfferedTokensName = "offered-tokens";
+
 constexpr const char* kNoLeaseMessage =
     "this node cannot reach most keepers, so it cannot tell whether the token is still valid: ask another "
     "node, or see `prefixsort cluster status`";

@@ -71,8 +71,8 @@ EtcdClient::Json EtcdClient::call(const std::string& method, const Json& request
 std::optional<EtcdClient::Json> EtcdClient::try_call(const std::string& method, const Json& request,
                                                      uint32_t most_bytes) try {
   return call_member(access_.preferred, method, request, kFirstTimeoutMs, {}, most_bytes);
-} catch (const Error& error) {
-  if (error.fault() != Fault::kUnreachable) throw;
+} catch (const Error&) {
+  // The gateway of an early etcd 3.4 refuses to pass on more than 4 MiB.
   return std::nullopt;
 }
 

@@ -121,6 +121,12 @@ class Pager {
   size_t short_pages_ = 0;        // until a page that has failed is read
 };
 
+// The lease has connections of its own, so it lasts even if this node can open no others.
+EtcdClient::KeepTrying while_worth_leading(const Lease& lease) {
+  constexpr int64_t kWriteMs = 15'000;
+  return [is_held = lease.while_held(), has_time = for_ms(kWriteMs)] { return is_held() && has_time(); };
+}
+
 }  // namespace
 
 EtcdStore::Snapshot EtcdStore::snapshot() {
@@ -240,7 +246,7 @@ void EtcdStore::transact(Stamp from, Stamp to, Json operations, Charge charge) {
                                    {{"compare", Json::array({lease_.guard(), head_is(from)})},
                                     {"success", std::move(operations)},
                                     {"failure", Json::array({get(kEtcdHeadKey)})}},
-                                   lease_.while_held(), charge);
+                                   while_worth_leading(lease_), charge);
   if (response.value("succeeded", false)) return;
   const bool earlier_attempt_landed = to != from && head_in(response) == to;
   if (!earlier_attempt_landed) fail(Fault::kStale, "etcd has a later leader, or has lost a write");

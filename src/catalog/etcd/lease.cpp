@@ -88,7 +88,8 @@ Lease::Lease(EtcdAccess& access, NodeId self, const Grant& first)
       grants_{{first.id, first}},
       id_(first.id),
       good_until_ms_(first.asked_ms + kTrustedMs),
-      led_until_ms_(good_until_ms_) {
+      led_until_ms_(good_until_ms_),
+      confirmed_ms_(first.asked_ms) {
   for (size_t member = 0; member < access.addresses.size(); ++member) {
     for (const Step step : {&Lease::renew, &Lease::confirm})
       threads_.emplace_back([=, this, &access] { repeat_until_ended(access, member, step); });
@@ -117,9 +118,9 @@ bool Lease::holds() const {
 }
 
 std::function<bool()> Lease::proof() const {
-  return [this, now_ms = boot_ms()] {
+  return [this, now_ms = boot_ms(), doubted_ms = clock_doubted_ms.load()] {
     const std::scoped_lock lock(mutex_);
-    return now_ms < led_until_ms_;
+    return now_ms < led_until_ms_ && confirmed_ms_ > doubted_ms;
   };
 }
 
@@ -193,6 +194,7 @@ void Lease::confirm(EtcdClient& etcd, size_t member) {
   if (!grants_.contains(id)) fail(Fault::kStale, "the lease ran out");
   const uint64_t granted_in = grants_.at(id).raft_term;
   if (granted_in > grants_.at(id_).raft_term) id_ = id;
+  confirmed_ms_ = std::max(confirmed_ms_, asked_ms);
   const bool is_renewed = id == before.id && raft_term == granted_in;
   led_until_ms_ = std::max({led_until_ms_, asked_ms, is_renewed ? before.asked_ms + kTrustedMs : 0});
   lock.unlock();

@@ -68,6 +68,7 @@ class Lease {
   uint64_t id_;                       // the latest that is known to have held the keys
   int64_t good_until_ms_;
   int64_t led_until_ms_;               // no other node can have the key before then
+  int64_t confirmed_ms_;               // when it last asked a quorum, and had the key
   std::vector<std::jthread> threads_;  // two for each member
 };
 

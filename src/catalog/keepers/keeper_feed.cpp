@@ -28,6 +28,7 @@ constexpr int64_t kOutOfReachMs = 10000;
 constexpr int64_t kExcusedMs = 25000;  // two calls that time out
 constexpr size_t kRecentBytes = size_t{1} << 20;
 constexpr size_t kRecentWrites = 256;
+constexpr size_t kBacklogBytes = size_t{8} << 20;  // while a keeper is being filled
 constexpr size_t kRacedBytes = size_t{64} << 10;
 constexpr size_t kPageBytes = size_t{256} << 10;
 
@@ -101,7 +102,9 @@ void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge, bool 
   for (const auto& [key, value] : changes) add_change(entry, key, value);
 
   const std::scoped_lock lock(mutex_);
-  while (recent_bytes_ > kRecentBytes || recent_.size() > kRecentWrites) {
+  const bool has_backlog = !followers_where(&Follower::is_being_filled).empty();
+  while (has_backlog ? recent_bytes_ > kBacklogBytes
+                     : recent_bytes_ > kRecentBytes || recent_.size() > kRecentWrites) {
     recent_bytes_ -= recent_.front().size_bytes;
     recent_.pop_front();
   }
@@ -242,6 +245,7 @@ void KeeperFeed::note_failure(NodeId keeper, const std::exception& error) {
   Follower& follower = followers_.at(keeper);
   follower.stamp.reset();
   follower.answers = false;
+  follower.is_being_filled = false;
   changed_.notify_all();
   const bool may_be_excused = !follower.failed && own != nullptr && own->fault() == Fault::kUnreachable &&
                               steady_ms() - follower.progress_ms < kExcusedMs;
@@ -271,6 +275,7 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
   // failed is only polled until it is back, and then calls to it are raced until it counts again.
   const bool is_out = follower.failed || is_on_record_as_out(config_, keeper);
   if (stamp >= head_) {
+    follower.is_being_filled = false;
     follower.progress_ms = steady_ms();
     if (std::exchange(follower.failed, false)) changed_.notify_all();
     // The lease is checked after the answer came, so no later leader can have confirmed a write before it.
@@ -299,6 +304,7 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
   charge.repeated =
       is_out && request && stamp < durable_ && charge.job == 0 && next->size_bytes <= kRacedBytes;
   const bool has_failed = follower.failed;
+  follower.is_being_filled |= known && request == nullptr;
   lock.unlock();
   if (!std::exchange(known, true)) {
     if (has_failed && !group_.await_return(keeper))

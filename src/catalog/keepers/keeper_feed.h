@@ -55,7 +55,8 @@ class KeeperFeed {
     bool verified = false;
     std::chrono::milliseconds verify_gap{};  // grows while the keeper's watch is broken
     bool failed = false;
-    uint64_t failures_seen = 0;  // `failures_` when the last call that it answered was sent
+    bool is_being_filled = false;  // so it needs all writes since the snapshot that it is sent
+    uint64_t failures_seen = 0;    // `failures_` when the last call that it answered was sent
     std::jthread thread{};
   };
 

@@ -34,10 +34,10 @@ ReadLease::ReadLease(NodeId self, uint32_t life) {
 }
 
 // A later epoch than the keepers have may be of another history, as after a restore.
-bool ReadLease::covers(Stamp stamp, int64_t now_ms) {
+bool ReadLease::covers(Stamp stamp, int64_t now_ms, int64_t doubted_ms) {
   const std::scoped_lock lock(mutex_);
   wanted_until_ms_ = now_ms + kIdleMs;
-  return now_ms < end_ms_ && stamp.epoch <= epoch_ && stamp >= visible_;
+  return asked_ms_ > doubted_ms && now_ms < end_ms_ && stamp.epoch <= epoch_ && stamp >= visible_;
 }
 
 KeeperWatch::Round ReadLease::next_round(std::span<const NodeId> keepers, size_t nodes, int64_t now_ms) {
@@ -70,6 +70,7 @@ void ReadLease::note_answer(NodeId keeper, const keeper::Answer& answer, int64_t
   for (NodeSet quorum; const auto& [visible, node] : alike) {
     quorum.insert(node);
     if (!is_quorum(config, quorum)) continue;
+    asked_ms_ = sent_ms;
     end_ms_ = latest.end_ms;
     epoch_ = answer.stamp().epoch();
     visible_ = sent_ms < recalled_ms_ + lease_ms ? std::max(visible, recalled_) : visible;

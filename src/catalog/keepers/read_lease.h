@@ -43,8 +43,9 @@ class ReadLease {
 
   ReadLease(NodeId self, uint32_t life);
 
-  // Whether the state with this stamp may be shown to a read that has begun.
-  bool covers(Stamp stamp, int64_t now_ms);
+  // Whether the state with this stamp may be shown to a read that has begun, by a lease that was asked for
+  // after `doubted_ms`.
+  bool covers(Stamp stamp, int64_t now_ms, int64_t doubted_ms = INT64_MIN);
   // The polls to send now, if any.
   KeeperWatch::Round next_round(std::span<const NodeId> keepers, size_t nodes, int64_t now_ms);
   void note_answer(NodeId keeper, const keeper::Answer& answer, int64_t sent_ms, int64_t now_ms);
@@ -63,6 +64,7 @@ class ReadLease {
   int64_t next_round_ms_ = 0;
   NodeSet members_;  // by the last answer; the cluster file may name others
   std::map<NodeId, Promise> promises_;
+  int64_t asked_ms_ = 0;
   int64_t end_ms_ = 0;
   uint64_t epoch_ = 0;
   Stamp visible_;

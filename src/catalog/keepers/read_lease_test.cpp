@@ -31,6 +31,14 @@ TEST(ReadLease, NeedsAQuorumAndCountsFromTheQuestion) {
   EXPECT_FALSE(lease.covers(kOld, 100 + kLeaseMs - 1));
 }
 
+TEST(ReadLease, CountsOnlyIfAskedForAfterTheClockWasDoubted) {
+  ReadLease lease(7, 1);
+  for (const NodeId keeper : kKeepers) lease.note_answer(keeper, grant(kOld), 100, 200);
+  EXPECT_FALSE(lease.covers(kOld, 200, 100));
+  for (const NodeId keeper : kKeepers) lease.note_answer(keeper, grant(kOld), 101, 200);
+  EXPECT_TRUE(lease.covers(kOld, 200, 100));
+}
+
 TEST(ReadLease, AWriteThatOneKeeperHasDoesNotEndIt) {
   ReadLease lease(7, 1);
   for (const NodeId keeper : kKeepers) lease.note_answer(keeper, grant(keeper == 0 ? kNew : kOld), 0, 0);

@@ -243,6 +243,29 @@ RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Reque
 
 }  // namespace
 
+void refuse_second_founding(const KeeperGroup& keepers, const ClusterFile& cluster,
+                            const keeper::Config& config) {
+  constexpr int64_t kAnswerMs = 300;
+  constexpr size_t kFewestElders = 2;  // one may only have a wrong disk
+  const NodeSet members = members_of(config);
+  NodeSet others(cluster.keepers.begin(), cluster.keepers.end());
+  std::erase_if(others, [&](NodeId node) { return members.contains(node); });
+  if (others.size() < kFewestElders) return;
+  NodeSet elders;
+  for (const auto& [node, answer] :
+       keepers.ask_all(others, {}, [](const KeeperAnswers&) { return false; }, kAnswerMs)) {
+    const keeper::Config theirs = parse_config(answer.config());
+    if (!may_join(answer.founding(), config.founding()) && members_of(theirs).contains(node) &&
+        theirs.file_revision() > config.file_revision() && theirs.file_revision() <= cluster.revision)
+      elders.insert(node);
+  }
+  if (elders.size() >= kFewestElders)
+    fail(Fault::kUnreachable,
+         "{0} began a new catalogue under an outdated cluster file, while {1} have the cluster's own: stop "
+         "{0}, move their data and etcd folders and {2} away, and start them again",
+         names_of(keepers, members), names_of(keepers, elders), served_file(cluster).filename().string());
+}
+
 Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own) {
   EtcdStore::Contents in_etcd = store.load();
   const uint64_t etcd_epoch = in_etcd.is_damaged ? 0 : in_etcd.head.epoch;
@@ -270,9 +293,9 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   if (is_new) {
     // A host's note may have been deleted since, and a new catalogue must not take the founding that it
     // named.
-    require_new_cluster(keepers, cluster, first_answers);
-    require_new_cluster(keepers, cluster, asked);
+    for (const auto* answers : {&first_answers, &asked}) require_new_cluster(keepers, cluster, *answers);
   }
+  if (!is_new) refuse_second_founding(keepers, cluster, known.config);
   // Disks that were restored, cloned or moved block by block look sound. Only the new etcd shows it.
   const bool is_new_etcd = !in_etcd.is_damaged && etcd_epoch == 0;
   const bool has_gap = is_new_etcd || may_pass_over_writes(known, asked);

@@ -20,4 +20,9 @@ struct Recovered {
 // folder.
 Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own);
 
+// Throws if this catalogue was begun under an outdated cluster file, by hosts that did not know of the
+// keepers that have the cluster's own.
+void refuse_second_founding(const KeeperGroup& keepers, const ClusterFile& cluster,
+                            const keeper::Config& config);
+
 }  // namespace prefixsort

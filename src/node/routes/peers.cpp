@@ -1,5 +1,6 @@
 // What other nodes ask of a node.
 
+#include "catalog/boot_clock.h"
 #include "node/listing/job_lists.h"
 #include "node/node.h"
 #include "node/origin/removal_lists.h"
@@ -72,9 +73,18 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       answer_on(sampling_, call, [=, this] { return take_sample(context_, job, request->take_sample()); });
       return true;
     case pb::Request::kExchangeConfig: {
-      const auto exchange = [=, this] { return config_sync_.exchange(request->exchange_config()); };
+      const auto exchange = [=, this] {
+        return config_sync_.exchange(request->exchange_config(), call->from.node);
+      };
       ConfigSync::needs_disk(request->exchange_config()) ? answer_on(configuring_, call, exchange)
                                                          : answer(call, exchange);
+      return true;
+    }
+    case pb::Request::kReadClock: {
+      pb::ClockReading reading;
+      reading.set_incarnation(context_.self.incarnation);
+      reading.set_boot_ms(boot_ms());
+      call->answer(reading.SerializeAsString());
       return true;
     }
     case pb::Request::kHandOver:

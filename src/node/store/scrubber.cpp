@@ -34,7 +34,8 @@ void Scrubber::step() {
   pace_.pass_time(now_ms - std::exchange(stepped_ms_, now_ms), node_.tasks.count() == 0);
   check_due_files();
   if (node_.store.disk().has_failed()) return;
-  make_folder(node_.store.scratch());  // in case it was tidied away
+  make_folder(node_.store.scratch());      // in case it was tidied away
+  if (!catalog_.has_joined_any()) return;  // the folder may be another cluster's
   if (now_ms - saved_ms_ < *files_ * kSavingGapMsPerFile) return;
   saved_ms_ = now_ms;
   node_.store.save_checks();

@@ -1,6 +1,8 @@
 """Commands are run from a copy of the cluster folder that missed a rotation. Every node is up and refuses
 it."""
 
+import shutil
+
 from cases.rig.hosts import HostCluster
 
 
@@ -10,7 +12,7 @@ def show(control):
     other = c.client("second-operator")
     c.must("cluster", "rotate")
     if control:
-        c.must("cluster", "sync", at=other)
+        shutil.copytree(c.admin, other, dirs_exist_ok=True)
     c.must("cluster", "rotate", "--finish")
     untrue = []
     if c.attempt("cluster", "sync", at=other, show=True)[0] == 0 and c.attempt("ls", at=other)[0] != 0:
