@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "client/reading/table_set.h"
 #include "client/removal_lists.h"
+#include "input/decoding/foreign_formats.h"
 #include "protocol/ids.h"
 #include "protocol/names.h"
 
@@ -113,15 +114,24 @@ void NewTakedown::add_list(InputPiece list) {
   constexpr size_t kMostLookUps = 100;
   const std::string name = list.file.path().string();
   std::vector<std::string> keys_with_cr;
+  std::vector<std::string> keys_with_mark;
   read_list(std::move(list), {}, [&](std::string_view lines) {
     for (size_t end = 0; !lines.empty(); lines.remove_prefix(end + 1)) {
       const std::string_view key = lines.substr(0, end = lines.find('\n'));
       add_key(key);
       if (key.find('\r') != std::string_view::npos && keys_with_cr.size() < kMostLookUps)
         keys_with_cr.emplace_back(key);
+      if (key.starts_with(kByteOrderMark) && keys_with_mark.size() < kMostLookUps)
+        keys_with_mark.emplace_back(key);
     }
   });
   if (!keys_with_cr.empty()) check_line_ends(name, keys_with_cr);
+  if (!keys_with_mark.empty() &&
+      std::ranges::none_of(keys_with_mark, std::bind_front(&NewTakedown::is_stored, this)))
+    fail(Fault::kBadInput,
+         "a line of {} starts with a byte order mark, as when lists are joined, but table {} has no such "
+         "key, so nothing was added. Save each list without the mark",
+         name, table_);
 }
 
 bool NewTakedown::is_stored(const std::string& key) {

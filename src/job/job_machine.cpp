@@ -7,6 +7,14 @@
 #include "protocol/timing.h"
 
 namespace prefixsort {
+namespace {
+
+// Until a heartbeat has dated it, a new life may have begun before the job did.
+bool has_restarted_in(const JobSetting& job, NodeId node) {
+  return job.world.has_restarted(node, job.record) && job.world.nodes[node].born_ms != INT64_MAX;
+}
+
+}  // namespace
 
 void JobMachine::resume(const OwnedAttempt& found) {
   invariant(scheduler_.has_value(), "attempts follow the plan");
@@ -48,7 +56,7 @@ void JobMachine::watch_nodes() {
   const bool had_looked = next_poll_ms_ != 0;
   for (NodeId node = 0; node < job_.nodes(); ++node) {
     const NodeView& view = job_.world.nodes[node];
-    if (node < job_.record.nodes() && job_.world.has_restarted(node, job_.record)) job_.crashed.insert(node);
+    if (node < job_.record.nodes() && has_restarted_in(job_, node)) job_.crashed.insert(node);
     if (view.up) {
       absences_.erase(node);
       job_.awaited.erase(node);
@@ -105,8 +113,7 @@ std::set<NodeId> JobMachine::crashed(bool at_verdict) const {
   std::set<NodeId> nodes = job_.crashed;
   for (NodeId node = 0; node < job_.record.nodes(); ++node) {
     const NodeView& view = job_.world.nodes.at(node);
-    if (job_.world.has_restarted(node, job_.record) ||
-        (at_verdict && !view.up && !view.drained && !view.disk_hangs))
+    if (has_restarted_in(job_, node) || (at_verdict && !view.up && !view.drained && !view.disk_hangs))
       nodes.insert(node);
   }
   return nodes;

@@ -17,7 +17,7 @@ JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord
     : context_(context), job_(context, tables, record, inherited), cpu_at_start_ms_(thread_cpu_ms()) {
   context.calls.set_payer(record.id(), [this](uint64_t bytes) { return job_.budget.pay(bytes); });
   if (record.spec().input_kind() != pb::INPUT_LOCAL) job_.budget.plan_for_a_loss();
-  if (!inherited) begun_ms_ = context.world.now_ms;
+  begun_ms_ = context.world.now_ms - (inherited ? job_.age_ms() : 0);
 }
 
 void JobRun::advance(int64_t now_ms) {

@@ -38,7 +38,12 @@ void NodeRegistry::follow(const ClusterFile& cluster) {
 }
 
 void NodeRegistry::set_incarnation(Peer peer) {
-  if (world_.nodes[peer.node].incarnation != peer.incarnation) world_.nodes[peer.node].born_ms = INT64_MAX;
+  // A dead process's heartbeat may come long after its successor's, and must not date it anew.
+  if (NodeView& view = world_.nodes[peer.node]; view.incarnation != peer.incarnation) {
+    const auto [other, born_ms] =
+        std::exchange(members_[peer.node].other_life, {view.incarnation, view.born_ms});
+    view.born_ms = other == peer.incarnation ? born_ms : INT64_MAX;
+  }
   calls_.set_incarnation(peer);
   world_.nodes[peer.node].incarnation = peer.incarnation;
 }

@@ -59,6 +59,7 @@ class NodeRegistry {
 
  private:
   struct Member {
+    std::pair<uint64_t, int64_t> other_life{0, INT64_MAX};  // the last incarnation before this, and its birth
     pb::Heartbeat heartbeat;
     std::optional<int64_t> up_ms;  // how long the leader had listened when it was last up
     int64_t disk_sound_ms = 0;     // when it last said so

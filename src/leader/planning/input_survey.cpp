@@ -23,7 +23,6 @@ pb::FileListing carried_over(pb::FileListing earlier, const pb::FileListing& now
     fail(Fault::kBadInput, "an earlier release began it on other files than there are now; submit again");
   *earlier.mutable_holders() = now.holders();
   earlier.set_even_shares(true);
-  earlier.clear_megabytes();  // it had no stages
   return earlier;
 }
 
@@ -246,8 +245,8 @@ void InputSurvey::store() {
   for (const auto& [node, listed] : std::exchange(listed_, {})) {
     *input_.add_listings() = listed.listing();
     input_.mutable_listings()->rbegin()->set_generation(generation_);
-    // The size decides on stages, which only a first night has.
-    if (job_.base) input_.mutable_listings()->rbegin()->clear_megabytes();
+    // The size decides on stages, and so how splits are numbered. An earlier release may have sorted some.
+    if (!unproved_.empty() || job_.base) input_.mutable_listings()->rbegin()->clear_megabytes();
   }
   for (const pb::FileListing& listing : input_.listings()) files += listing.files();
   for (pb::FileListing& listing : *input_.mutable_listings()) listing.set_sums(files > most_files());

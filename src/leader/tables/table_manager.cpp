@@ -423,6 +423,8 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
   // Telling nodes that the job is over calls off its tasks, and so would stop the copies under way.
   const bool job_over = kept(job).repairer.idle() && rebalancer_.at_rest();
   const Charge charge{job, record.has_spec() ? Counter::kMirror : Counter::kLoad, true};
+  const std::vector<NodeId> asked = context_.registry.nodes_up();
+  const auto open = open_counts_.insert(job);
   collect_counts(context_, record, charge, job_over, [=, this, done = std::move(done)](const auto& round) {
     if (auto report = context_.records.get<pb::Report>("report", job)) {
       merge_later_counts(*report, round);
@@ -430,7 +432,10 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
       store_report(context_, *report, charge);
       was_mirrored_.erase(job);
     }
-    done();
+    open_counts_.erase(open);
+    // Peers tell what a node has sent only if it was down when they were asked.
+    const bool has_lost_one = !std::ranges::all_of(asked, std::bind_front(&World::up, &context_.world));
+    has_lost_one&& has(job) ? recount(job, false, done) : done();
   });
 }
 

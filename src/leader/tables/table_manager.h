@@ -60,8 +60,10 @@ class TableManager {
   void recount(uint64_t job, bool mirrored, NodeRegistry::Done done);
   // Whether checks, deletions or counts are under way whose bytes the job's report has yet to get.
   bool is_tidying(uint64_t job) const;
-  // Whether a repair or move has been ordered since the last count.
-  bool has_uncounted_copies(uint64_t job) const { return kept_.contains(job) && kept_.at(job).recount_due; }
+  // Whether a repair or move has been ordered since the last count that is stored.
+  bool has_uncounted_copies(uint64_t job) const {
+    return kept_.contains(job) && (kept_.at(job).recount_due || open_counts_.contains(job));
+  }
 
  private:
   struct Kept {
@@ -121,7 +123,8 @@ class TableManager {
   std::unordered_map<uint64_t, boost::unordered_flat_set<uint64_t>> shared_segments_;
   std::map<uint64_t, uint64_t> swept_;  // for each dead job that has files, their version when last looked at
   int64_t next_clearing_ms_ = 0;
-  bool recording_ = false;  // one table at a time, since each calls every node
+  std::multiset<uint64_t> open_counts_;  // their jobs
+  bool recording_ = false;               // one table at a time, since each calls every node
 };
 
 }  // namespace prefixsort

@@ -100,15 +100,17 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
       recovery_writer.emplace(File::create(recovery.path()), source_set,
                               sources_on_this_machine(node, source_set), model);
     }
-    SegmentWriter writer(node.create_cold(segment),
-                         {.bounds = bounds,
-                          .layout = command.layout(),
-                          .model = model,
-                          .codec = command.has_update() ? Codec::kNone : Codec::kLight,
-                          .all_new = command.uses_base() && command.base_slices().empty(),
-                          .recovery = recovery_writer ? &*recovery_writer : nullptr,
-                          .turns = &node.long_key_turns,
-                          .check = [&] { task.check(); }});
+    SegmentWriter writer(
+        node.create_cold(segment),
+        {.bounds = bounds,
+         .layout = command.layout(),
+         .model = model,
+         .codec = command.has_update() ? Codec::kNone : Codec::kLight,
+         .all_new = command.uses_base() && command.base_slices().empty(),
+         .first_base_position = static_cast<uint32_t>(source_set.size() - command.base_slices_size()),
+         .recovery = recovery_writer ? &*recovery_writer : nullptr,
+         .turns = &node.long_key_turns,
+         .check = [&] { task.check(); }});
     pull.merge(writer);
     pb::SegmentMetadata metadata;
     metadata.set_range(command.range());
