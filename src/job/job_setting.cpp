@@ -52,6 +52,7 @@ void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& fai
   }
   picker.note_failure(node);
   picker.note_failure(outcome.culprit);
+  if (fault == Fault::kDisk) picker.note_disk_refusal(outcome.culprit == kNoNode ? node : outcome.culprit);
   if (fault == Fault::kUnreachable && outcome.culprit != kNoNode) picker.note_cut(node, outcome.culprit);
 
   // A broken link may heal, so it gets more tries than a broken disk.

@@ -52,16 +52,20 @@ bool NodePicker::reaches_all(NodeId node) const {
 
 template <typename Nodes>
 NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, bool apart, const Cost& cost) {
+  const auto rank = [&](NodeId node) {
+    const auto refused = refusals_.find(world_.machine(node));
+    return std::pair(refused == refusals_.end() ? 0U : refused->second, cost(node));
+  };
   NodeId best = kNoNode;
   const size_t last_turn = standing_[from].turn;
   for (size_t turn = last_turn + 1; turn <= last_turn + nodes.size(); ++turn) {
     const NodeId node = nodes[static_cast<NodeId>(turn % nodes.size())];
     if (!usable(node) || node == world_.spared || world_.machine(node) == world_.machine(from) ||
-        (apart && !world_.copy_sets.apart(from, node)) || (best != kNoNode && cost(node) >= cost(best)))
+        (apart && !world_.copy_sets.apart(from, node)) || (best != kNoNode && rank(node) >= rank(best)))
       continue;
     best = node;
     standing_[from].turn = turn;
-    if (cost(best) == 0) break;
+    if (rank(best) == std::pair(0U, 0.0)) break;
   }
   return best;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -27,6 +28,8 @@ class NodePicker {
   bool reaches_all(NodeId node) const;
   void distrust_absent_nodes();
   void note_failure(NodeId node);
+  // Its machine's other nodes may share that disk, so copies go to other machines first.
+  void note_disk_refusal(NodeId node) { ++refusals_[world_.machine(node)]; }
   // A call failed on the way, though both nodes are up. The caller sits out, for longer each time.
   void note_cut(NodeId from, NodeId to);
   void note_success(NodeId node) { standing_[node].failures = 0; }
@@ -58,6 +61,7 @@ class NodePicker {
   uint64_t seen_version_ = 0;
   std::vector<Standing> standing_;
   std::set<NodeId> slow_;
+  std::map<uint32_t, unsigned> refusals_;  // by machine
 };
 
 }  // namespace prefixsort
