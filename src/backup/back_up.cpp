@@ -54,6 +54,7 @@ class Attempt {
     const std::string files = Path(options.place) / BackupPlace::kFiles;
     *steps_.step.mutable_root() = admit_by_identity(steps_.work, files);
     unmark_ = rule_out_copies(steps_.work, steps_.step.root(), files);
+    steps_.step.set_will_check(true);
     steps_.step.set_list(true);
     const pb::BackupReply listed = steps_.run();
     if (listed.damaged_index() != 0) throw Error(Fault::kCorrupt, listed.warning());

@@ -6,6 +6,7 @@
 #include <regex>
 #include <set>
 
+#include "protocol/ids.h"
 #include "protocol/rpc.h"
 #include "sorter/crew.h"
 
@@ -89,11 +90,15 @@ ListedFiles list_files(const BackupPlace& place, uint64_t number) {
 void check_is_whole(const BackupPlace& place, const pb::Backup& backup) {
   const pb::BackupReply stored = read_backup(place, backup);
   ListedFiles files = list_files(place, backup.number());
+  Totals totals;
   for (const pb::BackupSpan& span : stored.spans().spans()) {
+    totals += to_totals(span.totals());
     if (files.chains[span.top().chain()].bytes < span.stored_bytes())
       fail(Fault::kFailed, "{} has just lost a piece of {}, so no backup was made; run the command again",
            place.path(), BackupPlace::name_of(span.top()));
   }
+  if (totals != to_totals(backup.totals()))
+    fail(Fault::kFailed, "the spans do not add up to the table, so no backup was made");
 }
 
 // Carries on after a failure, and keeps the first. Thread-safe.

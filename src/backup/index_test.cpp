@@ -100,6 +100,14 @@ TEST_F(Backups, NoneIsPublishedWithoutItsPieceAndTheLastStays) {
   EXPECT_EQ(restore(), (Counts{{"a", 1}}));
 }
 
+TEST_F(Backups, NoneIsPublishedWhoseSpansLackKeys) {
+  add({{"a", 1}});
+  pb::BackupStep::Publish step = next(1);
+  step.mutable_index()->mutable_backups(0)->mutable_totals()->set_keys(2);
+  EXPECT_THROW(publish_backup(place_, step), Error);
+  EXPECT_EQ(newest().number(), 0);
+}
+
 TEST_F(Backups, ThePiecesOfEarlierTriesStayBelowTheLast) {
   add({{"a", 1}});
   add({{"b", 1}});

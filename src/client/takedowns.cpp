@@ -60,7 +60,8 @@ pb::Takedown add(ClusterClient& client, const std::string& table, pb::Takedown a
   return find(ask(client, table, permitted, request), takedown.request(), &pb::Takedown::request);
 }
 
-// Leaves out the keys and prefixes that `others` list, and the takedowns that have no further ones.
+// Leaves out the keys and prefixes that `others` or earlier ones list, and the takedowns that have no further
+// ones.
 pb::TakedownList without_listed(const pb::TakedownList& list, const pb::TakedownList& others) {
   using Part = KeyList HiddenKeys::*;
   const auto gather = [](const pb::Takedown& takedown, Part part, const std::set<std::string>& left_out) {
@@ -84,6 +85,8 @@ pb::TakedownList without_listed(const pb::TakedownList& list, const pb::Takedown
     pb::Takedown& shorter = *rest.add_takedowns() = takedown;
     shorter.set_key_count(keys.size());
     *shorter.mutable_hidden() = HiddenKeys::to_message(keys, prefixes);
+    their_keys.insert(keys.begin(), keys.end());
+    their_prefixes.insert(prefixes.begin(), prefixes.end());
   }
   return rest;
 }

@@ -156,6 +156,8 @@ pb::IdSet Exporter::run(const Roots& roots, const pb::ExportStep& step, const st
 pb::BackupReply Exporter::run(const Roots& roots, const pb::BackupStep& step,
                               const std::function<void()>& check) {
   const bool writes = step.has_root() || step.has_span() || step.has_publish();
+  if (writes && !step.will_check())
+    fail(Fault::kBadInput, "this client is too old to make a backup; upgrade it");
   const auto check_mount = [&] {
     if (writes) check_identity(roots, Path(step.place()) / BackupPlace::kFiles, step.root());
   };
