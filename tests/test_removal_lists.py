@@ -33,10 +33,12 @@ def remove(shared_cluster, name, tmp_path):
         (b"a\rb\r", b"CR line ends"),
         (b"c\nabsent\rb\r", b"CR line ends"),
         (b"\xef\xbb\xbfa\nb\n", b"byte order mark"),
+        (b"a\n\xef\xbb\xbfb\n", b"byte order mark"),
+        (b"a\n\xef\xbb\xbfb\r\n", b"byte order mark"),
         (gzip.compress(b"\xef\xbb\xbfa\r\nb\r\n", mtime=0), b"byte order mark"),
         ("a\r\nb\r\n".encode("utf-16"), b"UTF-16"),
     ],
-    ids=["crlf", "mixed", "cr", "cr-after-absent", "bom", "packed-bom", "utf-16"],
+    ids=["crlf", "mixed", "cr", "cr-after-absent", "bom", "later-bom", "bom-cr", "packed-bom", "utf-16"],
 )
 def test_a_list_that_an_editor_has_changed_is_refused(shared_cluster, name, remove, verb, text, cause):
     keys = [b"a", b"b", b"c"]
@@ -52,6 +54,11 @@ def test_a_key_may_end_in_cr_or_start_with_a_byte_order_mark(shared_cluster, nam
     assert b" 0 of 2 listed keys" in remove("merge", b"b\r\n\xef\xbb\xbfa\n").stderr
     assert read(shared_cluster, name) == [b"a", b"b"]
     assert shared_cluster.run("merge", name, "--remove-prefix", "a\r", check=False).returncode == 2
+
+
+def test_a_mark_in_a_joined_list_is_noticed_in_a_large_table(shared_cluster, name, remove):
+    submit(shared_cluster, name, keys=[b"key %06d" % number for number in range(200_000)])
+    assert b"byte order mark" in remove("merge", b"key 000007\n\xef\xbb\xbfkey 054321\n").stderr
 
 
 def test_a_key_may_have_a_cr_inside(shared_cluster, name, remove):

@@ -12,4 +12,4 @@ A cut after the first member likewise leaves an ordinary `.gz`. Only a fact from
 
 **Test.** The case `gzip-cut-after-whole-line`, which is expected to fail.
 
-After 0.8.0, a lone member is refused too if it ends in mid-line and unpacks to a multiple of 16 KiB. That wrongly refuses one in 16,384 sound files without a last LF. `BlocksThatEndInMidLineAreWholeOnlyIfTheLastIsShort` shows it.
+After 0.8.0, a lone member is refused too if it ends in mid-line and unpacks to [a power of two](whole-gzip-of-round-size-is-refused.md) of 16 KiB or more. `BlocksThatEndInMidLineAreWholeOnlyIfTheLastIsShort` shows it.

@@ -203,8 +203,10 @@ RemovalLists::RemovalLists(const InputPieces& keys, const std::vector<std::strin
   keys_ = sort_keys(spool, options);
 }
 
+// A line with a byte order mark may be meant for a key of any range.
 bool RemovalLists::goes_by_range(const pb::TableSummary& table) const {
-  return prefixes_.empty() && is_applied_by_range(totals_.keys, table.totals().keys());
+  return prefixes_.empty() && is_applied_by_range(totals_.keys, table.totals().keys()) &&
+         !has_marked_key(keys_);
 }
 
 ChunkSource RemovalLists::chunks(pb::TableView table) const {

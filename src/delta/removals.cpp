@@ -7,18 +7,33 @@ namespace {
 
 constexpr size_t kShownKeyBytes = 100;
 
+std::string with_mark(std::string_view key) { return std::string(kByteOrderMark).append(key); }
+
+bool goes_on_with_cr(std::optional<std::string_view> listed, std::string_view key) {
+  return listed && listed->size() > key.size() && (*listed)[key.size()] == '\r' && listed->starts_with(key);
+}
+
 }  // namespace
 
 // A prefix that lies far below `from` can still match, so those are read from the start.
 RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
     : listed_({removals.keys, {from}}, {removals.prefixes, {}}),
       taken_down_(removals.taken_down),
-      hashes_matches_(removals.hashes_matches) {}
+      hashes_matches_(removals.hashes_matches) {
+  static const SourceRuns no_prefixes;
+  const std::string least = with_mark(from);
+  marked_.emplace(SliceCursor(removals.keys, {least}), SliceCursor(no_prefixes, {}));
+  if (!marked_->seek(least).value_or("").starts_with(kByteOrderMark)) marked_.reset();
+}
 
 std::optional<std::string_view> RemovalFilter::first_suspect(std::string_view least) {
-  const auto listed = listed_.first_suspect(least);
-  const auto hidden = taken_down_.first_suspect(least);
-  return listed && hidden ? std::min(listed, hidden) : std::max(listed, hidden);
+  const auto first_of = [](auto one, auto other) {
+    return one && other ? std::min(one, other) : std::max(one, other);
+  };
+  const auto suspect = first_of(listed_.first_suspect(least), taken_down_.first_suspect(least));
+  const auto marked = marked_ ? marked_->first_suspect(with_mark(least)) : std::nullopt;
+  if (!marked || !marked->starts_with(kByteOrderMark)) return suspect;
+  return first_of(suspect, std::optional(marked->substr(kByteOrderMark.size())));
 }
 
 bool RemovalFilter::removes(std::string_view key) {
@@ -32,9 +47,13 @@ bool RemovalFilter::removes(std::string_view key) {
   }
   if (listed_.has_prefix_of(key) || taken_down_.matches(key)) return true;
   // An empty line of a CRLF list is not held against a table that has the empty key.
-  if (listed && !key.empty() && listed->size() > key.size() && (*listed)[key.size()] == '\r' &&
-      listed->starts_with(key) && !matches_.has_near_miss())
+  if (!key.empty() && goes_on_with_cr(listed, key) && !matches_.has_near_miss())
     matches_.set_near_miss(std::string(key.substr(0, kShownKeyBytes)));
+  if (marked_ && !key.empty()) {
+    const std::string line = with_mark(key);
+    if (const auto marked = marked_->seek(line); marked == line || goes_on_with_cr(marked, line))
+      matches_.set_near_miss(line.substr(0, kShownKeyBytes));
+  }
   return false;
 }
 

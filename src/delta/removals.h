@@ -79,6 +79,7 @@ class RemovalFilter {
 
  private:
   KeyMatcher<SliceCursor> listed_;
+  std::optional<KeyMatcher<SliceCursor>> marked_;  // those behind a byte order mark, if there are any
   HiddenKeyMatcher taken_down_;
   bool hashes_matches_;
   pb::Matches matches_;

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "input/decoding/foreign_formats.h"
 
 namespace prefixsort {
 
@@ -41,7 +42,10 @@ void MatchCount::add(const pb::Matches& matches) {
   most_unhashed_ += matches.keys() - matches.hashes_size();
   if (matches.with_cr()) signs_.set_with_cr(true);
   if (matches.with_mark()) signs_.set_with_mark(true);
-  if (matches.has_near_miss()) signs_.set_near_miss(matches.near_miss());
+  if (has_mark_ && matches.near_miss().starts_with(kByteOrderMark))
+    misses_by_mark_ = true;
+  else if (matches.has_near_miss())
+    signs_.set_near_miss(matches.near_miss());
 }
 
 void MatchCount::add_reused(const pb::InputFiles& files) {
@@ -51,9 +55,9 @@ void MatchCount::add_reused(const pb::InputFiles& files) {
 }
 
 // If a listed key with a CR is in the table, the CRs are taken to be meant. Of a line with a CR inside, only
-// the first key can be a near miss, so such a line is proof enough. So is one with a byte order mark.
+// the first key can be a near miss, so such a line is proof enough.
 void MatchCount::check() const {
-  if (has_mark_ && !signs_.with_mark())
+  if (misses_by_mark_ && !signs_.with_mark())
     fail(Fault::kBadInput,
          "a line of the --remove list starts with a byte order mark, as when lists are joined, but no such "
          "key does, so it would stay. Save each list without the mark");

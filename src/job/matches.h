@@ -32,6 +32,7 @@ class MatchCount {
   uint64_t most_unhashed_ = 0;
   uint64_t least_ = 0;
   bool has_mark_ = false;
+  bool misses_by_mark_ = false;  // a key stays that is listed behind a byte order mark
   std::string inner_cr_;
   pb::Matches signs_;  // of CRs
 };

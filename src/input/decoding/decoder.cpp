@@ -1,5 +1,6 @@
 #include "input/decoding/decoder.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/error.h"
@@ -43,11 +44,11 @@ class JoinedMembers final : public Source {
 
   // A packer that works in blocks ends its members anywhere, and all but the last have one size. So a last
   // line without LF at the end of a full block is half a line, but for once in as many files as a block has
-  // bytes. A lone member has none to compare with, but blocks have round sizes.
+  // bytes. A lone member has none to compare with, but most blocks are a power of two long.
   void check_end() const {
     constexpr uint64_t kLeastBlockBytes = 16 << 10;
     const bool is_full =
-        before_last_.bytes > 0 ? last_.bytes == before_last_.bytes : last_.bytes % kLeastBlockBytes == 0;
+        before_last_.bytes > 0 ? last_.bytes == before_last_.bytes : std::has_single_bit(last_.bytes);
     if (last_.ends_line || !is_full || last_.bytes < kLeastBlockBytes) return;
     fail(
         Fault::kBadInput,
