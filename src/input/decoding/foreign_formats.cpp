@@ -154,8 +154,11 @@ bool is_wide_text(std::string_view head, const WideEncoding& encoding) {
   }
   if (strays > units / kUnitsPerStray) return false;
   if (has_mark) return line_ends > 0 || 2 * ascii >= units;
-  // Keys that merely start or end with NUL have no other character of ASCII.
-  const bool has_lines = line_ends >= kManyLines && ascii >= 2 * line_ends &&
+  // Keys that merely start or end with NUL have no other character of ASCII, and fields of ASCII that end in
+  // NUL have only plain bytes.
+  const auto is_plain = [](uint8_t byte) { return byte == 0 || (byte < 0x80 && !is_control(byte)); };
+  const bool has_lines = !std::ranges::all_of(head, is_plain) && line_ends >= kManyLines &&
+                         ascii >= 2 * line_ends &&
                          4 * line_ends > 3 * static_cast<size_t>(std::ranges::count(head, '\n'));
   return has_lines || (line_ends > 0 && units >= 4 && 2 * ascii > units);
 }
