@@ -10,4 +10,4 @@ A tester, a model, found it.
 
 **Test.** The case `older-backup-loses-its-takedowns`.
 
-**Cost.** One more call a backup. A takedown that the catalogue lifts and forgets between two backups is carried on too.
+**Cost.** One more call a backup.

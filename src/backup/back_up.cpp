@@ -251,16 +251,21 @@ class Attempt {
     std::set<uint64_t> lists;
     for (const pb::Takedown& takedown : list.takedowns())
       lists.insert(checksum(takedown.hidden().SerializeAsString()));
+    std::set<uint64_t> ids = {0};
     std::set<int64_t> known;  // by their times, which a restore keeps
     for (const auto all = unless_removed(
              [](ClusterClient& client, const std::string& name) { return list_takedowns(client, name); });
-         const pb::Takedown& takedown : all.takedowns())
+         const pb::Takedown& takedown : all.takedowns()) {
       known.insert(takedown.added_unix_ms());
+      ids.insert(takedown.id());
+    }
     for (const pb::Takedown& takedown : survey_.takedowns().takedowns()) {
       if (known.contains(takedown.added_unix_ms()) ||
           lists.contains(checksum(takedown.hidden().SerializeAsString())))
         continue;
-      *list.add_takedowns() = takedown;
+      // A gap in the ids is a takedown that was lifted, and then forgotten.
+      if (takedown.id() < *ids.rbegin() && !ids.contains(takedown.id())) continue;
+      (*list.add_takedowns() = takedown).clear_id();
       ++result_.unknown_takedowns;
     }
     return list;
