@@ -120,6 +120,19 @@ void stop_when_moved(const Node& server, ClusterFile known) {
   }
 }
 
+// A host that was added without a quorum may have been dropped again. The etcd member ends with the thread
+// that started it.
+[[noreturn]] void restart_when_needed(const AgreedConfig& agreed, const Path& file, const std::string& name) {
+  while (!agreed.needs_restart()) std::this_thread::sleep_for(std::chrono::seconds(1));
+  log("restarting", "{} starts again, since the agreed cluster file lacks a node that it knew", name);
+  std::error_code unknown;
+  const Path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
+  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  ::execl(program.c_str(), program.c_str(), "node", "--cluster", file.c_str(), "--name", name.c_str(),
+          nullptr);
+  std::_Exit(1);
+}
+
 // On a thread of its own, since any other may be the one that hangs.
 [[noreturn]] void watch_for_hangs() {
   constexpr std::chrono::milliseconds kTick{1000};
@@ -153,6 +166,7 @@ const Command command([](CLI::App& program) {
     if (!cluster.local) etcd.emplace(cluster, cluster.nodes[id].machine, id);
     std::thread([&] { stop_when_told(server, etcd); }).detach();
     std::thread([&] { stop_when_moved(server, cluster); }).detach();
+    std::thread([&] { restart_when_needed(agreed, file.path, *name); }).detach();
     take_member_from_fatal_rack(cluster, id);
     server.run();
   });

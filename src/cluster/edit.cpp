@@ -76,10 +76,6 @@ struct Answers {
       highest = std::max({highest, answer.bundle().revision(), answer.claim().revision()});
     return highest;
   }
-  bool has_most_of(const std::vector<NodeId>& keepers) const {
-    const size_t count = std::ranges::count_if(keepers, [&](NodeId node) { return of.contains(node); });
-    return 2 * count > keepers.size();
-  }
 };
 
 template <typename Nodes>
@@ -124,7 +120,7 @@ struct Leeway {
 struct Pulled : Answers {
   ClusterFile route;
   std::set<std::vector<NodeId>> joint{};  // the old and new keepers, while both must agree
-  bool is_moving = false;  // some wait at new addresses, where they do not serve the catalogue yet
+  bool is_moving = false;  // some may wait for this edit, and do not serve the catalogue until then
   bool is_quorum = false;
 
   ConfigVoters voters(const Answers& answers, const std::vector<NodeId>& keepers) const {
@@ -139,7 +135,8 @@ void find_quorum(Pulled& pulled, const std::vector<NodeId>& keepers, const Leewa
   ConfigVoters voters = pulled.voters(pulled, keepers);
   voters.lost = leeway.lost;
   KeeperAnswers catalogs;
-  if (!voters.are_all() && !pulled.is_moving) {
+  const bool needs_no_catalog = voters.are_all() || (pulled.is_moving && voters.are_most());
+  if (!needs_no_catalog) {
     ClusterClient client(pulled.route);
     catalogs = ask_keepers(client, voters.present);
     if (catalogs.empty()) return;
@@ -198,11 +195,16 @@ void ask_joint_keepers(Pulled& pulled, std::set<NodeId> asked) {
 // Nodes that have been started on an edit which moves them wait at their new addresses.
 Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
   Pulled pulled{exchange(agreed, agreed.keepers, {}, kPullMs), agreed};
-  if (!pulled.has_most_of(agreed.keepers) && (edited.nodes != agreed.nodes || edited.tls != agreed.tls)) {
+  if (pulled.of.size() < agreed.keepers.size() &&
+      (edited.nodes != agreed.nodes || edited.tls != agreed.tls)) {
     ClusterFile route = edited;
     for (const NodeId node : pulled.nodes()) route.nodes[node].address = agreed.nodes[node].address;
     if (Answers more = exchange(route, agreed.keepers, {}, kPullMs); more.of.size() > pulled.of.size())
-      pulled = {std::move(more), route, {}, true};
+      pulled = {std::move(more), route};
+    pulled.is_moving = edited.tls != agreed.tls || std::ranges::any_of(pulled.nodes(), [&](NodeId node) {
+                         return edited.nodes[node].address != agreed.nodes[node].address ||
+                                edited.nodes[node].dir != agreed.nodes[node].dir;
+                       });
   }
   // This copy may be so old that the keepers are others by now.
   if (pulled.of.empty() && agreed.nodes.size() > agreed.keepers.size())

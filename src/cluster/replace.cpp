@@ -9,6 +9,7 @@
 #include "client/status.h"
 #include "cluster/beacon.h"
 #include "cluster/call_nodes.h"
+#include "cluster/config_quorum.h"
 #include "cluster/drain.h"
 #include "cluster/edit.h"
 #include "cluster/keeper_calls.h"
@@ -166,6 +167,11 @@ void await_members(const ClusterFile& before, const ClusterFile& cluster, int64_
     if (is_on_its_way(cluster, access, cluster.etcd[member])) await_member(member);
 }
 
+[[noreturn]] void fail_for_unfilled(const ClusterFile& cluster, NodeId node) {
+  fail(Fault::kFailed, "{} is to become a keeper, but is down: start or replace that one first",
+       cluster.nodes[node].name);
+}
+
 // A keeper that is down is never filled, and until it is no other can be changed.
 void refuse_down_stand_in(ClusterFile cluster, const pb::StatusReply& status) {
   const NodeId last = cluster.keepers.back();
@@ -181,8 +187,7 @@ void refuse_unfilled_keeper(ClusterClient& client, const ClusterFile& cluster,
   for (const NodeId node : cluster.keepers)
     if (!is_up(status, node) &&
         keepers_agree(client, cluster, [&](const NodeSet& members) { return !members.contains(node); }))
-      fail(Fault::kFailed, "{} is to become a keeper, but is down: start or replace that one first",
-           cluster.nodes[node].name);
+      fail_for_unfilled(cluster, node);
 }
 
 // By the file on disk, since a client would take one that is still being changed for a later revision.
@@ -342,6 +347,12 @@ void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster, 
       return members == wanted;
     return wanted.contains(old_node) || !members.contains(old_node);
   };
+  const std::optional<keeper::Config> in_force = newest_config(ask_keepers(client, wanted));
+  if (former == wanted && in_force && !fit(members_of(*in_force))) {
+    for (const NodeId node : wanted)
+      if (!members_of(*in_force).contains(node) && !is_running(cluster, node))
+        fail_for_unfilled(cluster, node);
+  }
   await("the new keeper", deadline_ms, [&] { return keepers_agree(client, cluster, fit); });
   // Two of three can elect a leader only if the last one has verified both under the new rule. A sound keeper
   // needs only a moment for that.

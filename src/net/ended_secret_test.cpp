@@ -28,5 +28,22 @@ TEST(EndedSecretTest, OnlyTheConnectionsThatWereMadeWithItAreClosed) {
   EXPECT_EQ(with_new.statistics().connections, 1U);
 }
 
+TEST(EndedSecretTest, OnlyAListenerThatHasHadItSaysThatItHasEnded) {
+  for (const bool tls : {false, true}) {
+    NetworkOptions options = test_options(1, tls);
+    options.ended_secrets = [] { return std::vector<std::string>{"old"}; };
+    Network server(options);
+    server.serve(echo);
+    for (const std::string secret : {"old", "foreign"}) {
+      NetworkOptions caller = test_options(0, tls, server.port());
+      caller.secrets = [secret] { return std::vector{secret}; };
+      Network network(caller);
+      const Reply reply = start_call(network, 1, "a").get();
+      EXPECT_TRUE(reply.refused);
+      EXPECT_EQ(reply.has_ended_secret, secret == "old");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace prefixsort

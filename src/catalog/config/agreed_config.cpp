@@ -47,6 +47,14 @@ std::string in_fixed_order(const pb::RememberedConfig& memory) {
   return bytes;
 }
 
+bool has_secrets_of(const ClusterFile& cluster, const pb::ConfigBundle& bundle) try {
+  return std::ranges::all_of(bundle.secrets(), [&](const auto& secret) {
+    return read_file(cluster.secrets / secret.first) == secret.second;
+  });
+} catch (const Error&) {
+  return false;
+}
+
 // The other folder has the bundle too, and so have the keepers.
 void try_storing(const std::function<void()>& store) try { store(); } catch (const std::exception& error) {
   log("cluster_file_not_stored", "{}", error.what());
@@ -123,9 +131,15 @@ void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
   if (next.tokens.empty()) fail(Fault::kMissing, "{} is missing", file_.token_file().string());
   next.cluster.secrets = secrets_;
   next.cluster.agreed = this;
-  if (has_pinned_nodes_ && !next.cluster.follows(*cluster()))
+  if (has_pinned_nodes_ && !next.cluster.follows(*cluster())) {
+    needs_restart_ = !file_.local;
     fail(Fault::kFailed, "revision {} of {} drops nodes, so it counts only once the node is restarted",
          bundle.revision(), file_.path.string());
+  }
+  if (has_pinned_nodes_ && !file_.local) {
+    next.cluster.input_roots = cluster()->input_roots;
+    next.cluster.output_roots = cluster()->output_roots;
+  }
   const std::lock_guard lock(mutex_);
   if (state_ && state_->tokens[0] != next.tokens[0]) is_shut_out_ = false;
   state_ = std::make_shared<const State>(std::move(next));
@@ -202,9 +216,9 @@ void AgreedConfig::follow_files() {
   } catch (const Error& problem) {
     if (std::exchange(failed_versions_, versions) != versions)
       log("cluster_file_ignored", "{}", problem.what());
-    if (is_reading) return;  // the files may end a token
+    if (is_reading && !has_secrets_of(file_, get()->bundle)) return;  // the files may end a token
   }
-  file_versions_ = versions;
+  if (!is_reading) file_versions_ = versions;
   extend_lease(began_ms, secrets_lease_ms(cluster()->nodes.size()));
 }
 

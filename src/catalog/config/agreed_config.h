@@ -39,8 +39,10 @@ class AgreedConfig {
   // For a local cluster: reads the folder again if it has changed. Logs and ignores a wrong one. Renews the
   // lease unless it cannot be read.
   void follow_files();
-  // From now on a bundle that drops nodes is only stored, since their ids are in use.
+  // From now on a bundle that drops nodes is only stored, since their ids are in use. On real hosts the roots
+  // stay as they are, too.
   void pin_nodes() { has_pinned_nodes_ = true; }
+  bool needs_restart() const { return needs_restart_; }
 
   // What is left of the lease.
   int64_t current_ms() const;
@@ -68,6 +70,7 @@ class AgreedConfig {
   std::set<uint64_t> known_tokens_;
   bool has_foreign_folder_ = false;
   std::atomic<bool> has_pinned_nodes_ = false;
+  std::atomic<bool> needs_restart_ = false;
   std::atomic<int64_t> lease_end_ms_ = 0;
   std::atomic<int64_t> renewed_ms_ = 0;
   std::atomic<bool> is_shut_out_ = false;

@@ -97,8 +97,7 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
   verified_spell_ = answer.verified() ? std::optional(watch_spell) : std::nullopt;
   const Stamp before = std::exchange(stamp_, to_stamp(answer.stamp()));
   // Of writes that it has loaded, or been sent all together, it cannot tell.
-  const bool is_next =
-      request.has_append() && answer.accepted() && before == to_stamp(request.append().previous());
+  const bool is_next = request.has_append() && before == to_stamp(request.append().previous());
   if (stamp_ != before && (!is_next || request.append().is_visible())) {
     visible_ = stamp_;
     unsettled_since_ms_ = now_ms;
@@ -110,8 +109,12 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
     unsettled_since_ms_.reset();
   }
   const std::string config = brief_config(answer.config());
-  // Under a new config, later writes may not come here.
-  if (std::exchange(config_, config) == config && !unsettled_since_ms_) return;
+  // Under a new config, later writes may not come here, and the first answer may be lost.
+  if (config != config_ && !config_.empty() &&
+      members_of(parse_config(config)) != members_of(parse_config(config_)))
+    new_rules_until_ms_ = now_ms + lease_ms_;
+  if (std::exchange(config_, config) == config && !unsettled_since_ms_ && now_ms >= new_rules_until_ms_)
+    return;
   set_stamp(answer.mutable_visible(), visible_);
   ends_ms_[{0, kAnyLife}] = started_ms_ + lease_ms_;  // it may have answered anyone just before it started
   std::erase_if(ends_ms_, [&](const auto& lease) { return lease.second <= now_ms; });

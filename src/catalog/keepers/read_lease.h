@@ -95,6 +95,7 @@ class LeaseGrants {
   std::atomic<int64_t> lease_ms_ = read_lease_ms(1);
   mutable std::mutex mutex_;
   std::string config_;
+  int64_t new_rules_until_ms_ = 0;  // the end of the leases that were given under other keepers
   Stamp stamp_;
   Stamp visible_;
   std::optional<int64_t> unsettled_since_ms_;

@@ -94,6 +94,28 @@ TEST(LeaseGrants, TakeALoadedLogForVisible) {
   EXPECT_EQ(to_stamp(grants.serve({}, {.is_unbroken = true}, 0).visible()), kNew);
 }
 
+TEST(LeaseGrants, NameLeasesAgainAfterAChangeOfKeepers) {
+  LeaseGrants grants(0);
+  const auto count_lessees = [&](const std::vector<NodeId>& keepers, int64_t now_ms) {
+    keeper::Request request;
+    request.set_epoch(kOld.epoch);
+    request.set_settled(kOld.sequence);
+    keeper::Answer answer;
+    answer.set_verified(true);
+    answer.set_config(majority_config(keepers).SerializeAsString());
+    set_stamp(answer.mutable_stamp(), kOld);
+    grants.follow(request, 0, answer, now_ms);
+    return answer.lessees_size();
+  };
+  count_lessees({0, 1, 2}, 10'000);
+  keeper::Lessee reader;
+  reader.set_life(1);
+  reader.set_left_ms(kLeaseMs);
+  ASSERT_TRUE(grants.serve(reader, {.is_unbroken = true}, 10'000).accepted());
+  EXPECT_EQ(count_lessees({0, 1, 3}, 10'100), 1);
+  EXPECT_EQ(count_lessees({0, 1, 3}, 10'200), 1);
+}
+
 // They start with `kOld` settled. The leader is on keeper 0.
 class ThreeKeepers {
  public:

@@ -7,7 +7,9 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/clock.h"
@@ -41,6 +43,28 @@ std::set<Path> log_files(const Path& folder, const Path& extension) {
 void delete_files(const std::set<Path>& paths) {
   std::error_code ignored;
   for (const Path& path : paths) remove(path, ignored);
+}
+
+// Empty files, for a disk that runs out of inodes.
+std::set<Path> spare_files(const Path& folder) {
+  constexpr int kSpareFiles = 16;
+  std::set<Path> paths;
+  for (int number = 0; number < kSpareFiles; ++number)
+    paths.insert(folder / fmt::format("reserve.{}", number));
+  return paths;
+}
+
+void make_spare_files(const Path& folder) {
+  constexpr uint64_t kFewestFree = 1000;  // or etcd would lose those that were released to it
+  struct statvfs disk{};
+  if (::statvfs(folder.c_str(), &disk) != 0 || disk.f_favail < kFewestFree) return;
+  for (const Path& path : spare_files(folder)) ::mknod(path.c_str(), S_IFREG | 0600, 0);
+}
+
+bool release_spare_files(const Path& folder) {
+  std::error_code ignored;
+  return std::ranges::count_if(spare_files(folder), [&](const Path& path) { return remove(path, ignored); }) >
+         0;
 }
 
 uint64_t allocated_bytes(const Path& path) {
@@ -80,12 +104,16 @@ bool EtcdReserve::make_room(const Path& folder, const EtcdRun& ended) {
   const uint64_t next_log_bytes =
       kLogFileBytes - std::min(kLogFileBytes, allocated_bytes(log_folder(folder) / "0.tmp"));
   const uint64_t needed_bytes = next_log_bytes + (lacks_copy ? kLogFileBytes : 0);
+  const bool has_inodes = release_spare_files(folder);
   return reserve_in(folder).release(step_bytes_ + needed_bytes -
-                                    std::min<uint64_t>(needed_bytes, space(folder, ignored).available));
+                                    std::min<uint64_t>(needed_bytes, space(folder, ignored).available)) ||
+         has_inodes;
 }
 
 void EtcdReserve::begin(const Path& folder) const {
-  if (steady_ms() >= hands_off_until_ms_) reserve_in(folder).refill(8 * kFirstStepBytes);
+  if (steady_ms() < hands_off_until_ms_) return;
+  reserve_in(folder).refill(8 * kFirstStepBytes);
+  make_spare_files(folder);
 }
 
 void delete_unused_logs(const Path& folder) { delete_files(log_files(folder, ".tmp")); }
