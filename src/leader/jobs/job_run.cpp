@@ -28,6 +28,7 @@ void JobRun::advance(int64_t now_ms) {
   } catch (const Error& error) {
     if (!context_.records.sound()) throw;
     job_.failure = error.what();
+    record_.set_fault(static_cast<uint32_t>(error.fault()));
   }
   if (!job_.failure.empty() && phase_ < Phase::kReporting) end(pb::JOB_FAILED, job_.failure, {});
 }
@@ -194,7 +195,7 @@ void JobRun::commit(const auto& scheduler) {
   // The right to append must not remove a copy.
   if (record_.is_append() && record_.spec().layout().unique() && result.report.removed_keys() > 0 &&
       !context_.records.job(record_.base_job()).spec().layout().unique()) {
-    fail(Fault::kConflict, "table {0} has repeated lines; first run `prefixsort merge {0} -u /dev/null`",
+    fail(Fault::kTaken, "table {0} has repeated lines; first run `prefixsort merge {0} -u /dev/null`",
          record_.spec().table());
   }
   report_.clear_input();
