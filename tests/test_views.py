@@ -154,7 +154,7 @@ def test_a_takedown_on_a_view_stays_with_each_table_that_the_view_has_had(cluste
     assert shown() == [b"public\n"] * 3
     assert b"takedown lift v 1" in cluster.run("takedown", "lift", "b", 2, check=False).stderr
     cluster.run("takedown", "lift", "v", 1)
-    assert shown() == [b"public\nsecret\n", b"public\n", b"public\nsecret\n"]
+    assert shown() == [b"public\nsecret\n"] * 3
 
 
 def test_names_and_mistakes(cluster):

@@ -241,7 +241,7 @@ class Clerk:
             is_done = source is local and self.job(*words, *local, may_fail=True)
             if not is_done and not self.job(*words, *(shared if source is local else source)):
                 return None
-            takedowns = self.books[table].takedowns
+            takedowns = self.own_takedowns(table)
             keys = without([*itertools.chain(*files.values())], takedowns.values())
             return lambda end: self.commit(table, end, Version(keys))
 
@@ -275,13 +275,16 @@ class Clerk:
             self.enter(name, end or self.now(), replace(self.books[name], takedowns=takedowns))
         return set(active.values())
 
+    def own_takedowns(self, name: str) -> dict[int, Hiding]:
+        """A table has its view's too, but cannot lift those, and a submit keeps their keys."""
+        foreign = [] if name == self.view else [*map(id, self.books[self.view].takedowns.values())]
+        return {number: one for number, one in self.books[name].takedowns.items() if id(one) not in foreign}
+
     def take_down(self, table: str) -> None:
         name, host = self.dice.choice((table, table, self.view)), self.dice.randrange(HOSTS)
         before = self.books[name].takedowns
-        # A view's takedown is its tables' too, but is lifted only under the view's name.
         reached = (name, *self.tables) if name == self.view else (name,)
-        foreign = [] if name == self.view else [*map(id, self.books[self.view].takedowns.values())]
-        own = [number for number, one in before.items() if id(one) not in foreign]
+        own = list(self.own_takedowns(name))
         if self.dice.random() < len(own) / 3:
             lifted = self.dice.choice(own)
             self.insist("takedown", "lift", name, lifted)

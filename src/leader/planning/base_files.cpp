@@ -31,9 +31,13 @@ bool has_lifted_takedown(const Records& records, const std::string& table, const
 Ids takedowns_to_apply(const Records& records, const pb::JobSpec& spec, uint64_t reused_job) {
   if (spec.merge() || spec.input_kind() == pb::INPUT_BACKUP) return {};
   const pb::InputFiles reused = records.get<pb::InputFiles>("files", reused_job).value_or(pb::InputFiles());
+  // A view's takedown only hides. One of release 0.8.0 was added when it did not touch the tables at all.
+  Ids own = takedowns_in_force(records, spec.table());
+  std::erase_if(own, [&](uint64_t id) {
+    return records.takedowns(spec.table()).at(id)->record.table() != spec.table();
+  });
   Ids ids;
-  std::ranges::set_union(takedowns_in_force(records, spec.table()), to_ids(reused.takedowns()),
-                         std::back_inserter(ids));
+  std::ranges::set_union(own, to_ids(reused.takedowns()), std::back_inserter(ids));
   return ids;
 }
 
