@@ -1,0 +1,60 @@
+# What the fixes since 0.8.0 cost in time
+
+0.8.0 (5bdff834) and the fixes up to aeb9a81d ran in turn, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). The benchmarks generate their input and check their answers.
+The fixes were not timed one by one, so the causes named here are only the likely ones.
+
+## Nights, backups and restores
+
+    sudo python3 -m bench.rig --nodes 16 --size SIZE --seed 71 --mbit 100 --nights first,appended,rewritten
+    sudo python3 -m bench.backups --nodes 16 --size SIZE --seed 72 --mbit 100 --merges 1
+
+| Size | Step | Seconds, 0.8.0 | With the fixes |
+|---|---|---|---|
+| 32M | first night | 0.32, 0.30, 0.36 | 0.31, 0.34, 0.37 |
+| | appended night | 0.12, 0.12, 0.18 | 0.14, 0.15, 0.14 |
+| | rewritten night | 0.17, 0.14, 0.19 | 0.21, 0.18, 0.17 |
+| | first backup | 0.13, 0.17, 0.16 | 0.14, 0.19, 0.21 |
+| | backup of 1% more | 0.10, 0.13, 0.15 | 0.14, 0.14, 0.14 |
+| | restore | 0.15, 0.14, 0.15 | 0.16, 0.15, 0.16 |
+| 2G | first night | 2.72, 2.83, 2.79 | 2.89, 2.83, 2.96 |
+| | appended night | 0.73, 0.73, 0.73 | 0.78, 0.79, 0.77 |
+| | rewritten night | 1.30, 1.45, 1.51 | 1.27, 1.28, 1.39 |
+| | first backup | 1.35, 1.58, 1.39 | 1.67, 1.48, 1.54 |
+| | backup of 1% more | 0.99, 1.15, 0.98 | 1.08, 1.29, 1.15 |
+| | restore | 3.91, 3.46, 2.98 | 3.31, 3.30, 3.22 |
+
+At 2G, a first night takes 4% longer, as it [reads its files back](bugs/own-segment-not-read-back.md), and an appended one 7%, as its lists are [synced](bugs/blackout-and-new-file-fail-job.md).
+A backup takes 11 to 16% longer, as it [reads all of its files](bugs/backup-rests-on-rot.md). The place was a local folder, so this understates the cost on S3, where each night now fetches a whole copy of the table.
+
+## Appends
+
+    python3 -m bench.appends --size 64M --writers 1 32 --seconds 3 --repeats 1
+
+| Writers | Posts a second, 0.8.0 | With the fixes |
+|---|---|---|
+| 1 | 16, 16, 15 | 15, 14, 16 |
+| 32 | 319, 282, 300 | 298, 282, 302 |
+
+## CDX requests
+
+    python3 -m bench.cdx_requests CAPTURES
+
+| Captures | Request | Milliseconds, 0.8.0 | With the fixes |
+|---|---|---|---|
+| 10,000 | look-up | 0.63, 0.72, 0.70 | 0.70, 0.69, 0.71 |
+| | filtered scan | 40, 31, 48 | 33, 34, 35 |
+| | resumed listing | 48, 61, 67 | 86, 100, 83 |
+| | delete of 1 | 54, 71, 73 | 58, 87, 73 |
+| | delete of 1,000 | 366, 433, 460 | 858, 826, 838 |
+| 1,000,000 | look-up | 0.74, 0.79, 0.68 | 0.58, 0.71, 0.61 |
+| | filtered scan | 1,251, 1,367, 1,514 | 1,277, 1,569, 1,372 |
+| | resumed listing | 570, 672, 738 | 1,401, 1,805, 1,581 |
+| | delete of 1 | 111, 93, 105 | 91, 103, 132 |
+| | delete of 1,000 | 505, 500, 444 | 746, 853, 817 |
+
+A listing with resume keys and `resolveRevisits` takes up to 2.4 times as long, as each answer [reads what came before it](bugs/resume-key-drops-resolved-revisits.md).
+A large delete takes up to twice as long, as it [looks its lines up twice](bugs/delete-behind-job-leaves-capture.md).
+
+## Not timed
+
+All later fixes, above all the [second clock](bugs/frozen-vm-serves-stale-reads.md), which adds a round trip to look-ups. Also S3, many readers at once, `verify`, repairs, moves, changes of the cluster, and `--local` nights with many files.
