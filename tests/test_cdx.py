@@ -113,11 +113,8 @@ def test_output(api, kind):
     assert search(api, kind, query + "output=text") == [line("cdx", 5)]
     *start, text = search(api, kind, query + "output=cdxj")[0].split(" ", 2)
     assert start == list(fields.values()) and json.loads(text) == rest
-    absent = "method" if kind == "cdx" else "absent"
-    if kind == "cdx":
-        assert "absent" in api.get(f"/v1/tables/cdx/cdx?{query}fl=absent", status=400)["error"]
-    assert search(api, kind, query + f"fl=statuscode,{absent},timestamp") == ["200 - 20140101000000"]
-    assert search(api, kind, query + f"fl=mime,{absent}&output=json") == ['{"mime":"text/html"}']
+    assert search(api, kind, query + "fl=statuscode,absent,timestamp") == ["200 - 20140101000000"]
+    assert search(api, kind, query + "fl=mime,absent&output=json") == ['{"mime":"text/html"}']
     response = api.open("GET", f"/v1/tables/{kind}/cdx?{query}gzip=true")
     assert response.headers["Content-Encoding"] == "gzip"
     assert gzip.decompress(response.read()).decode() == line(kind, 5) + "\n"

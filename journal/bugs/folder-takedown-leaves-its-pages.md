@@ -6,7 +6,7 @@ Found by a tester, a model. **It is fixed.**
 
 **Cause.** Keys lose a path's last slash, and the prefix had it.
 
-**Fix.** The pattern also gives the prefixes of the folder's page and of its queries. An exact URL without a query now covers its POST requests too. Not covered: POST requests to a URL with a query or whose body sorts first, a DNS record under a Java indexer's key, and other ports of an IPv6 address. No prefix names just those.
+**Fix.** The pattern also gives the prefixes of the folder's page and of its queries. Not covered: an exact URL's POST requests ([tried and undone](page-takedown-hides-other-posts.md)), a DNS record under a Java indexer's key, and other ports of an IPv6 address. No prefix names just those.
 
 **Test.** The case `folder-takedown-leaves-its-pages`, which shows the bug on 0.8.0.
 

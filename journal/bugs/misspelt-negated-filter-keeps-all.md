@@ -6,8 +6,8 @@ Found by a tester, a model. **It is fixed.**
 
 **Cause.** The name was checked only for lines that failed the filter.
 
-**Fix.** `certain_field` checks it whenever a field is missing, so `fl` and `/outback` do too.
+**Fix.** Whenever a CDX line lacks a field, for `fl` and `/outback` too, a name within two letters of a column's is refused. Refusing every other name was tried first, and [broke mixed tables](cdx-line-refuses-cdxj-field.md).
 
 **Test.** The case `misspelt-negated-filter-keeps-all`, which shows the bug on 0.8.0.
 
-**Cost.** On a table of both CDX and CDXJ lines, `fl` or a negated filter with a field that only CDXJ can have now gets a 400, as a plain filter did. `method` and `requestBody` are exempt.
+**Cost.** None.

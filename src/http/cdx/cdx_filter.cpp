@@ -60,7 +60,9 @@ CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(t
 
 bool CdxFilter::passes(const CdxLine& line, MatchTime& time) const {
   if (field_.empty()) return holds(trimmed(line.text(), "\r"), time) != negated_;
-  return holds(line.certain_field(field_).value_or(""), time) != negated_;
+  if (holds(line.certain_field(field_).value_or(""), time) != negated_) return true;
+  line.check_can_have(field_);
+  return false;
 }
 
 bool CdxFilter::holds(std::string_view value, MatchTime& time) const {

@@ -82,6 +82,20 @@ bool read_plain_object(std::string_view text, std::vector<CdxField>& fields) {
   return take_sign(text, '}') && trimmed(text, " \r").empty();
 }
 
+// Whether it differs from a column's name only in case, and in at most two letters side by side.
+bool resembles_column(std::string_view name) {
+  const auto resembles = [text = lower_case(name)](std::string_view column) {
+    const auto front = std::ranges::mismatch(text, column).in1 - text.begin();
+    const auto back =
+        std::mismatch(text.rbegin(), text.rend(), column.rbegin(), column.rend()).first - text.rbegin();
+    return std::cmp_greater_equal(front + back + (column.size() > 4 ? 2 : 1),
+                                  std::max(text.size(), column.size()));
+  };
+  return std::ranges::any_of(cdx_column_names(), resembles) || resembles("urlkey") ||
+         resembles("timestamp") ||
+         std::ranges::any_of(kWaybackNames, [&](const auto& names) { return resembles(names.first); });
+}
+
 }  // namespace
 
 CdxLine::CdxLine(std::string_view text)
@@ -149,13 +163,13 @@ std::optional<std::string_view> CdxLine::certain_field(std::string_view name) co
          "it as stored, or index it again without spaces in its values: {}",
          name, text_.substr(0, kShownBytes));
   }
-  if (!value) check_can_have(name);
+  // Beside CDXJ lines, a CDX line may rightly lack any field, so only a likely slip is refused.
+  if (!value && !is_cdxj() && resembles_column(name)) check_can_have(name);
   return value;
 }
 
 void CdxLine::check_can_have(std::string_view name) const {
-  // Clients ask for the request of any capture, whatever its index is.
-  if (name == "rest" || name == "method" || name == "requestBody" || field(name)) return;
+  if (name == "rest" || field(name)) return;
   if (!is_cdxj() && std::ranges::count(cdx_column_names(), pywb_name(name)) == 0) {
     fail(Fault::kUsage, "CDX lines have no field '{}', but urlkey, timestamp, {}", name,
          fmt::join(cdx_column_names(), ", "));

@@ -29,7 +29,7 @@ class CdxLine {
   // Also by wayback's names. JSON's null counts as absent.
   std::optional<std::string_view> field(std::string_view name) const;
   // The same, but throws kUsage if the field may lie in a part of the line that is not understood, or
-  // as `check_can_have` does.
+  // if this is a CDX line and the name seems misspelt.
   std::optional<std::string_view> certain_field(std::string_view name) const;
   bool is_understood() const;
   // Throws kUsage if this is a CDX line, and no such line has the field.

@@ -246,7 +246,6 @@ std::set<std::string> prefixes_of_urls(std::string_view pattern) {
                  is_prefix ? std::optional(to_surt(std::string(url) + '~', folds_all)) : std::nullopt);
     if (!is_domain && !is_prefix) {
       prefixes.insert(key + " ");
-      if (key.find('?') == std::string::npos) prefixes.insert(key + "?__wb_method=");  // its POST requests
       continue;
     }
     prefixes.insert(key);

@@ -30,7 +30,14 @@ bool is_same_capture(const CdxLine& posted, const CdxLine& stored) {
   if (outback_text(posted, "filename") != "-" && outback_text(posted, "offset") != "-")
     return agrees("filename") && agrees("offset");
   const std::vector<std::string_view> names = split(kOutbackFields, ',');
-  return std::ranges::all_of(std::span(names).subspan(2), agrees);
+  const auto all_agree = [&](const CdxLine& line) {
+    return std::ranges::all_of(
+        line.fields().subspan(2),
+        [&](std::string_view name) { return posted.field(name) == stored.field(name) || agrees(name); },
+        &CdxField::name);
+  };
+  return std::ranges::all_of(std::span(names).subspan(2), agrees) &&
+         (!posted.is_cdxj() || !stored.is_cdxj() || (all_agree(posted) && all_agree(stored)));
 }
 
 // The stored lines that a body names. Those that are taken down must go too, or a lift would bring them back.
