@@ -419,6 +419,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A `merge -u` reported keys as removed that were not](changed-count-too-high.md)
 - [A clock that was set back hid a failed job, and held a mirror up](clock-set-back.md)
 - [A step of the clock named every node as crashed, and so did starting late](clock-step-names-every-node-crashed.md)
+- [An emptied collection refused posts](emptied-collection-refuses-posts.md)
 - [The alert for a failed job stayed at 0](failed-job-missing-from-metrics.md)
 - [A failed job's report did not fit `openapi.yaml`](failed-report-breaks-openapi.md)
 - [A recent job's report could lose a few KB when the leader went](fresh-report-shrinks-after-leader-change.md)
@@ -471,9 +472,11 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 ## CDX lines or clients were misunderstood
 
+- [One CDX line refused a field of CDXJ](cdx-line-refuses-cdxj-field.md)
 - [A CDXJ line that is not clean Unicode had no fields](cdxj-line-loses-its-fields.md)
 - [`collapse` gave equal lines once although they lacked its field](collapse-drops-copies-without-field.md)
 - [A filter on the whole line gave nothing if it had a colon](colon-in-line-filter-is-ignored.md)
+- [A delete ignored CDXJ's other fields](delete-ignores-other-cdxj-fields.md)
 - [Deleting an answered line removed nothing](delete-of-answered-line-removes-nothing.md)
 - [A delete spared submitted captures](delete-spares-submitted-captures.md)
 - [`dns:` records of Java indexers, and some hosts, were not found](dns-and-unicode-hosts-not-found.md)
@@ -563,6 +566,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A second removal list hides one with CR line ends](short-cr-list-beside-another-accepted.md)
 - [`sort -o /dev/fd/N` appended](sort-appends-to-open-file.md)
 - [`sort -o` by a container's `nobody` takes the group's rights](sort-as-nobody-drops-group.md)
+- [A signal spoilt the file that `sort` overwrote in place](sort-fd-output-spoilt.md)
 - [`sort -h` printed the help as its output](sort-h-prints-help.md)
 - [`sort -o` in a container gave a file to `nogroup`](sort-in-container-with-foreign-group.md)
 - [`sort -m` spoils an input that it prints to](sort-merge-prints-over-input.md)
@@ -608,6 +612,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A table's first night refused takedowns](first-night-refuses-takedown.md)
 - [Lifted takedowns stayed in backups](lifted-takedown-stays-in-backups.md)
 - [A rebuilt cluster's backup ended earlier takedowns](older-backup-loses-its-takedowns.md)
+- [A page's takedown hid other pages' POST requests](page-takedown-hides-other-posts.md)
 - [The manual's settings for pywb showed the token](pywb-setting-shows-the-token.md)
 - [A refused restore added takedowns](refused-restore-adds-takedowns.md)
 - [A token for one table read another table's backup](token-reads-other-tables-backup.md)
@@ -641,6 +646,8 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 - [Starting 0.7.0 on an upgraded cluster deleted both copies of ranges](going-back-one-release-deletes-table.md)
 - [An old client confirmed a nearly empty backup](old-client-makes-empty-backup.md)
+- [An old leader ignored a token's tables](old-leader-ignores-table-rights.md)
+- [The upgrade dropped keys that were hidden only in a view](upgrade-drops-keys-hidden-in-view.md)
 - [An upgrade failed an open job on tmpfs](upgrade-fails-open-job-on-tmpfs.md)
 - [A job that was open during an upgrade lost a file](upgrade-in-mid-sort-loses-a-file.md)
 
@@ -650,6 +657,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [`drain` and `replace` advised each other for a dead etcd member](drain-and-replace-advise-each-other.md)
 - [A drain failed over an etcd member that had been given up](drain-blames-given-up-member.md)
 - [A drain counted a node's files, in place of asking whether all data was safe](drain-counted-files.md)
+- [A lasting refusal of a post was a 503](lasting-refusal-of-post-is-503.md)
 - [A lost cache fails a night that has an older new file](lost-cache-and-late-folder-fails-job.md)
 - [A lost cache fails a night](lost-cache-fails-a-night.md)
 - [Old releases destroy newer tables](old-releases-destroy-newer-tables.md)
