@@ -20,6 +20,10 @@ void create(const ApiCall& call) {
   if (!body["tables"].is_array() || body.size() > 1 || !std::ranges::all_of(body["tables"], &Json::is_string))
     fail(Fault::kUsage, "a view has just the field 'tables', which is a list of names");
   const std::vector<std::string> tables = body["tables"];
+  // A free name may be that of someone else's table, which was removed or is yet to be made.
+  if (!call.grant.covers(call.names[0]) &&
+      std::ranges::count(list_views(call.client).views(), call.names[0], &pb::View::name) == 0)
+    call.permit(call.names[0]);
   call.answer(view_json(create_view(call.client, call.names[0], tables, call.grant.tables)), 201);
 }
 

@@ -5,7 +5,7 @@ must not be taken for down and retired. In the control it is late just the same,
 import signal
 import time
 
-from cases.rig.basics import ROOT, until
+from cases.rig.basics import ROOT, shell, until
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import url_lines, write
 
@@ -13,15 +13,13 @@ from cases.rig.inputs import url_lines, write
 def show(control):
     c = HostCluster(5)
     for machine in range(5):
-        write(f"in/n{machine}", url_lines(f"host{machine}-", 40_000))
+        write(f"in/n{machine}", url_lines(f"host{machine}-", 400_000))
     night = ("submit", "t", "--local", ROOT + "/in/{node}", "--mirror", "before-commit")
     c.must(*night)
     leader, members = c.leader_number(), [one["machine"] for one in c.config()["etcd"]]
     node = next(one for one in range(5) if one != leader and f"m{one}" not in members)
-    # A slow reader of the last version makes the drain last, as much data would.
-    reader = c.spawn("cat", "t")
-    reader.stdout.readline()
-    c.must(*night, "--from-scratch", "--keep", 1)
+    # Slow links make the drain last, as much data would.
+    shell("tc qdisc add dev lo root tbf rate 8mbit burst 128k limit 256k")
     drain = c.spawn_for_text("cluster", "drain", f"n{node}")
     until(lambda: c.config()["nodes"][node]["drained"], "the drain to begin")
     time.sleep(2)
@@ -33,7 +31,7 @@ def show(control):
         c.start(leader)
     time.sleep(1)
     c.processes[node].send_signal(signal.SIGCONT)
-    reader.kill()
+    shell("tc qdisc del dev lo root")
     said = drain.communicate(timeout=120)[0].strip()
     c.ready()
     status, _, told = c.attempt(*night)
