@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "client/reading/table_set.h"
 #include "client/removal_lists.h"
@@ -61,8 +62,9 @@ pb::Takedown add(ClusterClient& client, const std::string& table, pb::Takedown a
 }
 
 // Leaves out the keys and prefixes that `others` or earlier ones list, and the takedowns that have no further
-// ones.
+// ones. Short takedowns stay whole, so that they outlast a lift of the others.
 pb::TakedownList without_listed(const pb::TakedownList& list, const pb::TakedownList& others) {
+  constexpr uint64_t kShortBytes = 4 << 10;
   using Part = KeyList HiddenKeys::*;
   const auto gather = [](const pb::Takedown& takedown, Part part, const std::set<std::string>& left_out) {
     std::set<std::string> keys;
@@ -79,6 +81,10 @@ pb::TakedownList without_listed(const pb::TakedownList& list, const pb::Takedown
   }
   pb::TakedownList rest;
   for (const pb::Takedown& takedown : list.takedowns()) {
+    if (HiddenKeys(takedown.hidden()).listed_bytes() <= kShortBytes) {
+      *rest.add_takedowns() = takedown;
+      continue;
+    }
     const auto keys = gather(takedown, &HiddenKeys::keys, their_keys);
     const auto prefixes = gather(takedown, &HiddenKeys::prefixes, their_prefixes);
     if (keys.empty() && prefixes.empty()) continue;
@@ -239,14 +245,19 @@ pb::TakedownList stage_missing_takedowns(ClusterClient& client, const std::strin
   // Two that are alike must both be lifted.
   std::multiset<std::string> held;
   uint64_t listed_bytes = 0;
+  std::set<uint64_t> counted;  // the leader counts alike lists once
+  const auto count = [&](const pb::HiddenKeys& hidden) {
+    if (counted.insert(checksum(hidden.SerializeAsString())).second)
+      listed_bytes += HiddenKeys(hidden).listed_bytes();
+  };
   for (const pb::Takedown& takedown : own.takedowns()) {
     held.insert(takedown.hidden().SerializeAsString());
-    listed_bytes += HiddenKeys(takedown.hidden()).listed_bytes();
+    count(takedown.hidden());
   }
   for (const pb::Takedown& takedown : list.takedowns()) {
     if (held.extract(takedown.hidden().SerializeAsString())) continue;
     *staged.add_takedowns() = takedown;
-    listed_bytes += HiddenKeys(takedown.hidden()).listed_bytes();
+    count(takedown.hidden());
   }
   if (kMemoryPerHiddenByte * listed_bytes > client.cluster().memory_bytes)
     staged = without_listed(staged, own);
