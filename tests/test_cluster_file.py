@@ -173,7 +173,8 @@ def test_so_is_one_that_an_earlier_release_retired_without_saying_why(make_clust
     settings["nodes"][3] |= {"drained": True, "retired": True}
     cluster.file.write_text(json.dumps(settings))
     cluster.up()
-    assert b"drain n3 --undo" in cluster.run("submit", "t", "--local", pattern, check=False).stderr
+    for verb in ("submit", "merge", "load"):
+        assert b"drain n3 --undo" in cluster.run(verb, "t", "--local", pattern, check=False).stderr
     cluster.kill("n3")
     for verb in ("submit", "merge", "load"):
         assert b"drain n3 --undo" in cluster.run(verb, "t", "--local", pattern, check=False).stderr

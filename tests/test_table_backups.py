@@ -304,15 +304,30 @@ def test_damage_that_the_store_does_not_show_is_mended(story, harm, options):
         return None
 
     story.proxy.meddle = spoil
-    nights = []  # whether it warned, and how many of the pieces it read
+    nights = []  # whether it warned, and how often it read the pieces
     for _ in range(30 if options else 1):
         reads.clear()
         said = story.first.run("backup", story.name, story.place, *options).stderr
-        nights.append((b"warning" in said, sum(reads[name] > 0 for name in pieces)))
+        nights.append((b"warning" in said, sum(reads[name] for name in pieces)))
+        assert b"warning" not in said or all(reads[name] for name in pieces)
         assert (b"has not read" in said) != (b"warning" in said)
-    assert [count for warned, count in nights if warned] == [len(pieces)]
+    assert [count < 2 * len(pieces) for warned, count in nights if warned] == [True]
     assert sum(count for warned, count in nights if not warned) <= len(pieces)
     assert story.restore() == story.text()
+
+
+@on_s3
+def test_a_round_of_quick_backups_reads_every_piece(story):
+    story.back_up()
+    pieces, reads = story.pieces(1), Counter[str]()
+
+    def count(request):
+        reads[request.path.split("/", 4)[-1]] += request.command == "GET"
+
+    story.proxy.meddle = count
+    for _ in range(30):
+        story.first.run("backup", story.name, story.place, "--quick")
+    assert all(reads[name] for name in pieces) and sum(reads[name] for name in pieces) < 2 * len(pieces)
 
 
 def test_long_starts_of_ranges_are_stored_once(story):

@@ -22,7 +22,10 @@ struct ClockOnly : LeaderEnv {
 
 using AppendLogTest = RecordsTest;
 
-TEST_F(AppendLogTest, AFullLogRefusesPostsAndDropsNoIdBeforeItsTime) {
+class FullAppendLogTest : public AppendLogTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(LeaderChanges, FullAppendLogTest, testing::Bool());
+
+TEST_P(FullAppendLogTest, AFullLogRefusesPostsAndDropsNoIdBeforeItsTime) {
   constexpr uint64_t kMemoryBytes = 16 << 20;
   ClockOnly host;
   host.cluster = std::make_shared<ClusterFile>(ClusterFile{.memory_bytes = kMemoryBytes});
@@ -59,15 +62,16 @@ TEST_F(AppendLogTest, AFullLogRefusesPostsAndDropsNoIdBeforeItsTime) {
   EXPECT_FALSE(has_room());
   EXPECT_EQ(log.find(first).states(0).version(), 1);
 
-  host.now_ms = 5;  // a new leader has another clock, and goes on from the ages that it finds
-  AppendLog successor(host, records_);
-  successor.drop_old();
-  EXPECT_EQ(successor.find(first).states(0).version(), 1);
+  std::optional<AppendLog> successor;
+  if (GetParam()) host.now_ms = 5;  // a new leader has another clock, and goes on from the ages that it finds
+  AppendLog& current = GetParam() ? successor.emplace(host, records_) : log;
+  current.drop_old();
+  EXPECT_EQ(current.find(first).states(0).version(), 1);
   ++host.now_ms;
-  successor.drop_old();
-  EXPECT_NO_THROW(successor.check_room());
-  EXPECT_TRUE(successor.find(first).states(0).is_too_late());
-  EXPECT_THROW(successor.check(first), Error);
+  current.drop_old();
+  EXPECT_NO_THROW(current.check_room());
+  EXPECT_TRUE(current.find(first).states(0).is_too_late());
+  EXPECT_THROW(current.check(first), Error);
 }
 
 }  // namespace

@@ -26,12 +26,12 @@ def show(control):
     assert drain.poll() is None, "the drain had ended"
 
     c.processes[node].send_signal(signal.SIGSTOP)
+    shell("tc qdisc del dev lo root")
     if not control:
         c.stop(leader)
         c.start(leader)
     time.sleep(1)
     c.processes[node].send_signal(signal.SIGCONT)
-    shell("tc qdisc del dev lo root")
     said = drain.communicate(timeout=120)[0].strip()
     c.ready()
     status, _, told = c.attempt(*night)

@@ -1,0 +1,36 @@
+# Tests that the fixes since 0.8.0 changed
+
+A test that is wrong may be replaced only by one as strict. A model that did not write the changes judged them by reading; it built and ran nothing.
+It compared 5bdff834 (0.8.0) with 35fafc29, and the newer cases with the form in which they first showed their bugs. Tests that only gained lines are left out, as are the tables of measured seconds and cores.
+
+*Forced* means another demand, which a right fix forces.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_table_backups.py`, damage that the store does not show | The default must find the damage on the first night, which is stricter. But the bound on reads now counts distinct pieces a night, not requests, so repeated reads pass. And since damage makes `--quick` read everything, only the damaged piece is shown to get its turn | **Looser.** To restore it, bound the sum of requests again, and demand that 30 quick nights without damage read every piece, in fewer than `2 * len(pieces)` requests |
+| `append_log_test.cpp`, a full log | Ids now expire under a successor. The exact moment of expiry under the leader that stored them is no longer checked | **Looser,** slightly. To restore it, run the test both ways, with the four old assertions on `log` at `kKeptMs` |
+| `test_cluster_file.py`, a node drained while down | Such a drain no longer retires, which is forced. The refusal moved to the next test, where `merge` and `load` meet it only while the node is down | **Looser,** slightly. To restore it, try all three verbs before `kill("n3")` too |
+| `faults/audited.py` | A later report gets no second try | Stricter than in 0.8.0, but **looser** than before 08ee0212: every scenario may make up a shortfall from a later report's `mirror`. To restore it, allow that only in `audit_repair_goes_on`, and elsewhere hold the first report to the count taken once the links are quiet |
+| `fuzz/round_trip.cpp` | A stored block may have 4 MiB, not 1.5 MiB | Forced: the bound is the readers' limit, which rose so that 0.8.0's oversized blocks open. The writer now checks it too |
+| `index_test.cpp`, `reading_test.cpp`, `rebalancer_test.cpp` | New signatures and set-up; `verify` names the only version; fake nodes answer checks | As strict |
+| `span_plan_test.cpp` | Spans tile by construction; a kept chain must keep its bounds | As strict |
+| `awkward_input_test.cpp`, `test_removal_lists.py` | More inputs must be refused | Stricter |
+| `list_check_test.cpp`, a bare mount point | The folder has another inode or device, as a real one does | Forced. The old set-up is a test of its own |
+| `update_plan_test.cpp`, a tiny merge | A range far above the mean must split; evenly large ones still must not | Forced |
+| `update_plan_test.cpp`, the known issue of tiny merges | The expected failure is gone | As strict: `layers/tiny_merges_never_split` demands the split of the real program |
+| `versions_test.cpp`, `test_etcd_answers.py`, `backups/one_hosts_expired_keys_fail_restore` | A message, a link and a type annotation | As strict |
+| `test_appends.py`, an append commits while a submit waits | Another upload holds both, since an uploading append holds nobody | Forced; the same refusal |
+| `test_cluster_recovery.py`, a retired node | Passes `--retire` | Forced |
+| `test_table_backups.py`, rotted copies; `layers/move_trades_sound_copy_for_rotten` | `verify` names the version that it read before | As strict |
+| `test_takedown_urls.py` | `/a/*` hides the folder's own page too | Forced |
+| `test_takedowns.py`, the number of pages | 10 pages, not 7, since takedowns shift none | Forced; hidden and absent URLs still look alike |
+| `test_views.py` | A view's takedown reaches its tables; rights go by its tables; `merge` says "is a view" | Forced. The request that got a null `hidden_keys` is now refused |
+| `faults/clerks.py`, `faults/ledger.py` | Numbers go on after `rm`; a view's takedown hides its tables' keys, which a submit keeps; `diff` hides applied takedowns | Forced; the model is still exact |
+| `faults/crawled.py` | Accepts both refusals of a repeat | Forced; a wipe must still explain each |
+| `connectors/mount_hangs_in_list_of_paths` | Counts `statx` as asking for a status | As strict |
+| `operator/full_disks_across_etcd_logs` | The set-up is bounded by its progress | As strict |
+| `operator/revoked_copy_success` | The control copies the folder, since the old token may not fetch new secrets | Forced; the same trigger |
+| The cases' `conftest.py`, `runner.py`, `test_cases.py` and README | Cases are admitted by cores; one gets etcd 3.4.16; a skip fails in CI | As strict, and stricter on skips |
+| `docs/promises.md` | A machine may be frozen with its clock | A stronger promise |
+
+The first three looser tests were then restored as proposed. `faults/audited.py` has not been.
