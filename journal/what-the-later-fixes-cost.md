@@ -55,6 +55,24 @@ A backup takes 11 to 16% longer, as it [reads all of its files](bugs/backup-rest
 A listing with resume keys and `resolveRevisits` takes up to 2.4 times as long, as each answer [reads what came before it](bugs/resume-key-drops-resolved-revisits.md).
 A large delete takes up to twice as long, as it [looks its lines up twice](bugs/delete-behind-job-leaves-capture.md).
 
+## Look-ups under load
+
+These ran on 35fafc29, which has the [second clock](bugs/frozen-vm-serves-stale-reads.md) and its round trip to another machine.
+
+    prefixsort gen captures --bytes SIZE --shards 4 -o INPUT
+    python3 -m bench.lookup_bench INPUT --cases plain --seconds 2
+
+| Size | Figure | 0.8.0 | With the fixes |
+|---|---|---|---|
+| 8M | `/keys` a second | 46,477, 48,027, 44,010 | 26,337, 25,617, 25,220 |
+| | `/cdx` a second | 39,777, 37,911, 42,874 | 25,418, 25,717, 24,893 |
+| | Median ms, at 1,000 a second | 0.23, 0.22, 0.22 | 0.32, 0.35, 0.34 |
+| 400M | `/keys` a second | 33,364, 28,919, 29,126 | 16,627, 18,897, 19,299 |
+| | `/cdx` a second | 33,233, 31,679, 30,880 | 20,122, 22,225, 21,358 |
+| | Median ms, at 1,000 a second | 0.23, 0.23, 0.24 | 0.41, 0.38, 0.39 |
+
+A cluster answers 33 to 45% fewer look-ups a second. This is on loopback, so a real network adds its own round trip.
+
 ## Not timed
 
-All later fixes, above all the [second clock](bugs/frozen-vm-serves-stale-reads.md), which adds a round trip to look-ups. Also S3, many readers at once, `verify`, repairs, moves, changes of the cluster, and `--local` nights with many files.
+S3, `verify`, repairs, moves, changes of the cluster, and `--local` nights with many files.

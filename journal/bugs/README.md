@@ -664,3 +664,33 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Cluster commands exited 0 when every node refused them](refused-commands-exit-0.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](repeated-drain-exits-0.md)
 - [An accepted upload could have one copy, and was never repaired](uploads-were-never-repaired.md)
+- [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
+- [A table's token took other names](table-token-takes-other-names.md)
+
+## Open, with no fix yet
+
+- [Balancer drops nodes without leader](balancer-drops-nodes-without-leader.md)
+- [Corrected post keeps stale capture](corrected-post-keeps-stale-capture.md)
+- [Dead link cuts slow download](dead-link-cuts-slow-download.md)
+- [Dead link fails spread lookups](dead-link-fails-spread-lookups.md)
+- [Drain stops posts until all is copied](drain-stops-posts-until-all-is-copied.md)
+- [Healed cut ends leaderless reads](healed-cut-ends-leaderless-reads.md)
+- [Host rebuilt elsewhere undoes revocation](host-rebuilt-elsewhere-undoes-revocation.md)
+- [Ids outlast their ten minutes](ids-outlast-their-ten-minutes.md)
+- [Large delete stops posts](large-delete-stops-posts.md)
+- [Long bad line is not skipped](long-bad-line-is-not-skipped.md)
+- [No rebalance under appends](no-rebalance-under-appends.md)
+- [Old foreign folder is taken over](old-foreign-folder-is-taken-over.md)
+- [Other datasets load fails cut off load](other-datasets-load-fails-cut-off-load.md)
+- [Other tables copies stop posts](other-tables-copies-stop-posts.md)
+- [Page takedown leaves its posts](page-takedown-leaves-its-posts.md)
+- [Posted digest doubles submitted capture](posted-digest-doubles-submitted-capture.md)
+- [Scattered appends stall later commits](scattered-appends-stall-later-commits.md)
+- [Spread reads wait for election](spread-reads-wait-for-election.md)
+- [Ten columns pass for eleven](ten-columns-pass-for-eleven.md)
+- [Upgrade passes takedown limit](upgrade-passes-takedown-limit.md)
+- [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
+- [Append drops version within keep](append-drops-version-within-keep.md)
+- [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
+- [Restored view takedown drops keys](restored-view-takedown-drops-keys.md)
+- [Start in rotation keeps old roots](start-in-rotation-keeps-old-roots.md)
