@@ -666,6 +666,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [An accepted upload could have one copy, and was never repaired](uploads-were-never-repaired.md)
 - [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
 - [A table's token took other names](table-token-takes-other-names.md)
+- [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
 
 ## Open, with no fix yet
 
@@ -691,6 +692,5 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Upgrade passes takedown limit](upgrade-passes-takedown-limit.md)
 - [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
 - [Append drops version within keep](append-drops-version-within-keep.md)
-- [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
 - [Restored view takedown drops keys](restored-view-takedown-drops-keys.md)
 - [Start in rotation keeps old roots](start-in-rotation-keeps-old-roots.md)

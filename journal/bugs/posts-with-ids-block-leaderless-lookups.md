@@ -1,11 +1,13 @@
-# Posts with ids block leaderless lookups
+# Posts with ids blocked look-ups without a leader
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model. **It is fixed.**
 
-**How it showed.** While there is no leader, a few crawlers that retry HTTP appends with request ids use up a node's connections, so it answers no look-up of any table. It came with a fix since 0.8.0.
+**How it showed.** Ten crawlers that retried appends with request ids used up a node's connections.
 
-**Cause, by the tester's reading.** `append_body` (src/http/append_routes.cpp:23) makes its `OpenPost` before it takes a turn or a polling place. With an id, the constructor (src/client/open_post.cpp:19) waits up to 60 s for a leader, with no `check`. So the wait counts towards no limit and outlives its client, and such waits fill all of the node's connections (one for each MiB of `--memory`, up to 1,024).
+**Cause.** The fix of [slow repeats](slow-repeat-of-large-append-is-doubled.md) looks an id up first. That wait for a leader came before the request took its place, so no limit counted it.
 
-**Fix.** None yet.
+**Fix.** The request takes its place first. The wait still outlasts a client that has left, by up to a minute.
 
-**Test.** The case `posts-with-ids-block-leaderless-lookups`, which is expected to fail.
+**Test.** The case `posts-with-ids-block-leaderless-lookups`, which failed after that earlier fix.
+
+**Cost.** None.

@@ -20,6 +20,10 @@ Appended append_body(const ApiCall& call, AppendRequest request,
   constexpr int64_t kPatienceMs = 60'000;
   request.patience_ms = kPatienceMs;
   request.check = call.watch_client();
+  // Opening may wait for a leader, so it counts towards a limit too. There are too few turns for all writers
+  // to wait with one.
+  const bool is_large = call.connection.stated_body_bytes().value_or(UINT64_MAX) > kMostBytesWithoutTurn;
+  Gateway::Slot place = is_large ? call.gateway.take_turn() : call.gateway.take_polling_place();
   OpenPost post(call.client, request.table, request.request_id, kPatienceMs);
   const UploadOptions options{.scratch = call.gateway.scratch(), .threads = 2, .runs_on_node = true};
   Appended appended;
@@ -27,14 +31,11 @@ Appended append_body(const ApiCall& call, AppendRequest request,
     LineBatches batches = read_batches(std::move(body), {.max_window_bytes = kMaxBodyWindowBytes});
     appended = append_lines(call.client, request, post, convert(std::move(batches)), options);
   };
-  if (call.connection.stated_body_bytes().value_or(UINT64_MAX) > kMostBytesWithoutTurn) {
-    Gateway::Slot turn = call.gateway.take_turn();
-    request.stored = [&] { turn = Gateway::only_place_of(turn); };
+  if (is_large) {
+    request.stored = [&] { place = Gateway::only_place_of(place); };
     stream_body(call.connection, kMaxUploadBytes, take);
     return appended;
   }
-  // There are too few turns for all writers to wait with one.
-  const Gateway::Slot place = call.gateway.take_polling_place();
   const std::string text = call.read_text(kMostBytesWithoutTurn);
   const Gateway::Slot turn =
       detect_compression(text) == Compression::kNone ? nullptr : call.gateway.take_turn();

@@ -1,4 +1,5 @@
-"""While n2 is down, an edit of the input roots is sent and a rotation is begun. Then n2 starts, and the others
+"""While n2 is down, an edit of the input roots is sent and a rotation is begun. Then n2 starts, and the
+others
 are restarted. In the control no rotation is begun.
 
 Each node has then started since the edit, so each must read the new root, and not the old one."""
