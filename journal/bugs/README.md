@@ -694,3 +694,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Append drops version within keep](append-drops-version-within-keep.md)
 - [Restored view takedown drops keys](restored-view-takedown-drops-keys.md)
 - [Start in rotation keeps old roots](start-in-rotation-keeps-old-roots.md)
+- [Half closed post gets no answer](half-closed-post-gets-no-answer.md)
+- [Many takedowns break restores bound](many-takedowns-break-restores-bound.md)
+- [Slow request makes token in rotation](slow-request-makes-token-in-rotation.md)
+- [Lost rack stops neighbours lookups](lost-rack-stops-neighbours-lookups.md)

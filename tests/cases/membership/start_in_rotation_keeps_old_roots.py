@@ -32,4 +32,5 @@ def show(control):
     assert c.config(c.etc(2))["input_roots"] == [ROOT + "/new"]
     new, _, said = c.attempt("submit", "t", "--local", ROOT + "/new/a", "--nodes", "n2")
     old = c.attempt("submit", "u", "--local", ROOT + "/old/a", "--nodes", "n2")[0]
-    return new != 0 or old == 0, f"a job on n2 exits {old} for the old root, and {new} for the new: {said[-300:]}"
+    saw = f"a job on n2 exits {old} for the old root, and {new} for the new: {said[-300:]}"
+    return new != 0 or old == 0, saw
