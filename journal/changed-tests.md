@@ -34,3 +34,6 @@ It compared 5bdff834 (0.8.0) with 35fafc29, and the newer cases with the form in
 | `docs/promises.md` | A machine may be frozen with its clock | A stronger promise |
 
 The first three looser tests were then restored as proposed. `faults/audited.py` has not been.
+
+On a busy machine, the set-ups of `upgrade_in_mid_sort_loses_a_file` and `leader_restart_accepts_crlf_list` each once missed the moment for their trigger, and so gave no verdict.
+They now begin again in that event only. Their triggers and verdicts are unchanged.

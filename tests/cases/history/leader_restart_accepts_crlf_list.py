@@ -21,19 +21,30 @@ def show(control, lf=False, everyone=False):
     c.write("night-1", url_keys("40M", 1))
     ranges = c.commit(*nightly, "--mirror", "never")["ranges"]
     c.write("night-2", new)
-    leader = c.leader_number()
-    logged = [len(c.log(machine)) for machine in range(4)]
-
-    c.slow_links("1mbit")
-    job = c.detach(*nightly)
 
     def ranges_done():
         """A range is ordered anew, not updated, if the leader has found its only holder too slow."""
         tonight = "".join(c.log(machine)[start:] for machine, start in enumerate(logged))
         return set(re.findall(r"range (\d+): (?:changes fetched|ordered) in", tonight))
 
-    until(lambda: len(ranges_done()) >= ranges, "all ranges", 100)
-    assert c.json("job", "status", job, "--json")["state"] == "running", "the job had already ended"
+    def state():
+        return c.json("job", "status", job, "--json")["state"]
+
+    def has_ended():
+        return any(f'"job_ended","message":"{job}' in c.log(machine) for machine in range(4))
+
+    # Links this slow may cost the leader its office, and its successor may rightly fail the job before the
+    # ranges are done. Then the set-up begins again.
+    for _ in range(3):
+        leader = c.leader_number()
+        logged = [len(c.log(machine)) for machine in range(4)]
+        c.slow_links("1mbit")
+        job = c.detach(*nightly)
+        until(lambda: len(ranges_done()) >= ranges or has_ended(), "all ranges", 100)
+        if lf or not has_ended() or state() != "failed":
+            break
+        c.slow_links("1gbit")
+    assert state() == "running", "the job had already ended"
     if not control:
         c.kill(*(range(4) if everyone else [leader]))
         c.start(*range(4))
