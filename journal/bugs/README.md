@@ -699,3 +699,4 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Slow request makes token in rotation](slow-request-makes-token-in-rotation.md)
 - [Lost rack stops neighbours lookups](lost-rack-stops-neighbours-lookups.md)
 - [Bare layer deleted before repair](bare-layer-deleted-before-repair.md)
+- [Start in rotation misses move](start-in-rotation-misses-move.md)
