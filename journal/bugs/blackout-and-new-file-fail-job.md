@@ -11,3 +11,5 @@ Found by a tester, a model, in release 0.8.0.
 **Test.** `power/blackout_and_new_file_fail_job`.
 
 **Cost.** Up to three syncs for each list that a node stores. It was not timed.
+
+**Still open.** In one full run on a busy machine, the job committed all its keys and those of the later file too. The power may have failed before any list was stored; that is not confirmed.

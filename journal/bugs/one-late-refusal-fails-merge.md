@@ -12,3 +12,5 @@ At first only the first refusal was capped, and a tester showed the same with a 
 **Cost.** None in format or protocol. Where refusals take over 12 s, a hopeless wait ends that much later.
 
 **Tests.** The cases `one-late-refusal-fails-merge` and `one-late-refusal-fails-drain` (a tester saw `cluster drain` fail in the same way, 2 of 2), and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.
+
+**Open again.** In one of three full runs after the fixes since 0.8.0, a task of the merge failed on the full disk, and the merge had not ended 60 s later. The cause has not been found, and may be one of those fixes.
