@@ -12,4 +12,4 @@ Found by a tester, a model, in release 0.8.0.
 
 **Cost.** Up to three syncs for each list that a node stores. It was not timed.
 
-**Still open.** In one full run on a busy machine, the job committed all its keys and those of the later file too. The power may have failed before any list was stored; that is not confirmed.
+**Still open.** In one full run on a busy machine, the job committed all its keys and those of the later file too. One list was still a draft, so the power may have failed before the listing was settled; that is not confirmed.

@@ -5,6 +5,7 @@ succeed. In the control, the disk fills after 5 s."""
 import glob
 import os
 import random
+import subprocess
 import time
 
 from cases.rig.basics import say, shell, until
@@ -38,7 +39,10 @@ def show(control):
         shell(f"tc -n m{machine} qdisc del dev eth0 root")
     failures = []
     for name, waiter in waiters.items():
-        said = waiter.communicate(timeout=60)[0].strip()
+        try:
+            said = waiter.communicate(timeout=60)[0].strip()
+        except subprocess.TimeoutExpired:
+            return True, f"`{name}` had not ended after 60 s"
         if waiter.returncode != 0:
             failures.append(f"`{name}` exits {waiter.returncode}: {said[-330:]}")
     until(lambda: c.is_safe("index"), "the mirror, with no room freed", 30)
