@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from cases.rig.basics import AT_END
+from cases.rig.basics import AT_END, Unlucky
 
 LIMIT_SECONDS = 900
 
@@ -28,6 +28,8 @@ def outcome_of(name, control, variants):
         return "bug" if showed else "held", saw
     except pytest.skip.Exception as lack:
         return "skipped", lack.msg
+    except Unlucky as miss:
+        return "unlucky", str(miss)
     except BaseException as error:
         traceback.print_exc()
         return "broken", repr(error)

@@ -17,10 +17,11 @@ HERE = Path(__file__).resolve().parent
 MARKS = HERE / "open"
 OLD_RELEASE = REPOSITORY / "build" / "releases" / "0.4.0"
 FIRST_ON_PATH = {"membership/large-etcd-page-stops-elections": OLD_RELEASE.with_name("etcd-3.4.16") / "bin"}
+MOST_SET_UPS = 5
 
 
 class Outcome(NamedTuple):
-    verdict: str  # "held", "bug", "skipped" or "broken"
+    verdict: str  # "held", "bug", "skipped", "unlucky" or "broken"
     saw: str
     log: str
     seconds: float
@@ -52,6 +53,15 @@ def mark_of(name):
 
 
 def run_case(name, control=False, variants=()):
+    """The first verdict counts. Only a set-up that missed its state by chance is made again."""
+    for _ in range(MOST_SET_UPS - 1):
+        if (outcome := run_once(name, control, variants)).verdict != "unlucky":
+            return outcome
+        shutil.rmtree(outcome.folder, ignore_errors=True)
+    return run_once(name, control, variants)
+
+
+def run_once(name, control, variants):
     # Not under pytest's folder, which other accounts may not enter.
     folder = Path(tempfile.mkdtemp(prefix="case-")).resolve()
     environment = {key: value for key, value in os.environ.items() if not key.startswith("AWS_")} | {

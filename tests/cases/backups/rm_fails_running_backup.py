@@ -7,6 +7,7 @@ import signal
 from cluster_fixture import freeze_when
 
 from cases.backups._vault import VAULT, cluster_with_vault
+from cases.rig.basics import need_luck
 from cases.rig.inputs import url_lines
 
 
@@ -16,7 +17,7 @@ def show(control):
     c.must("submit", "t", "--mirror", "before-commit", stdin=b"".join(lines))
     backup = c.spawn_for_text("backup", "t", place)
     freeze_when([backup.pid], lambda: glob.glob(place + "/*/*.done"), "the first piece")
-    assert not glob.glob(place + "/index-*"), "the backup had ended"
+    need_luck(not glob.glob(place + "/index-*"), "the backup had ended")
     if not control:
         c.must("rm", "t")
     backup.send_signal(signal.SIGCONT)

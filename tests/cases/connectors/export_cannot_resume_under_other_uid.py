@@ -8,7 +8,7 @@ import shutil
 
 from cluster_fixture import BINARY
 
-from cases.rig.basics import ROOT, need_program, need_root, shell, until
+from cases.rig.basics import ROOT, need_luck, need_program, need_root, shell, until
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import url_text
 
@@ -37,6 +37,6 @@ def show(control):
     part = until(lambda: glob.glob("out/.x.prefixsort-drafts/*/files/part-*"), "a part in the draft")[0]
     client.kill()
     c.kill(os.stat(os.path.dirname(part)).st_uid - FIRST)
-    assert not glob.glob("out/x/part-*"), "the export ended too soon"
+    need_luck(not glob.glob("out/x/part-*"), "the export ended too soon")
     status, _, said = c.attempt(*words, timeout=80)
     return status != 0, f"the same command exits {status}: {said[-250:]}"

@@ -9,7 +9,7 @@ import random
 import time
 from pathlib import Path
 
-from cases.rig.basics import ROOT, need, say
+from cases.rig.basics import ROOT, need, need_luck, say
 from cases.rig.disks import Mount
 from cases.rig.inputs import url_text
 from cases.rig.local import LocalCluster
@@ -53,7 +53,7 @@ def show(control, load=False, sorting=False):
             break
         mount.resume()
     say("hangs were tried at", dict(seen))
-    assert client.poll() is None, "no such moment came"
+    need_luck(client.poll() is None, "no such moment came")
     began = time.time()
     while client.poll() is None and time.time() < began + 60:
         time.sleep(0.5)

@@ -8,7 +8,7 @@ import random
 import time
 from pathlib import Path
 
-from cases.rig.basics import ROOT, need, wait
+from cases.rig.basics import ROOT, need, need_luck, wait
 from cases.rig.disks import Mount
 from cases.rig.inputs import write
 from cases.rig.local import LocalCluster
@@ -49,7 +49,7 @@ def show(control):
         if stuck_calls(pid) == {not control}:
             break
         mount.resume()
-    assert client.poll() is None, "no such moment came"
+    need_luck(client.poll() is None, "no such moment came")
     wait(lambda: client.poll() is not None, 90)
     status = client.poll()
     mount.resume()

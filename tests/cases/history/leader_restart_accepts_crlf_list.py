@@ -7,7 +7,7 @@ With `everyone` all nodes are killed and started again."""
 
 import re
 
-from cases.rig.basics import ROOT, say, until
+from cases.rig.basics import ROOT, need_luck, say, until
 from cases.rig.inputs import url_keys
 from cases.rig.machines import MachineCluster
 
@@ -44,7 +44,7 @@ def show(control, lf=False, everyone=False):
         if lf or not has_ended() or state() != "failed":
             break
         c.slow_links("1gbit")
-    assert state() == "running", "the job had already ended"
+    need_luck(state() == "running", "the job had already ended")
     if not control:
         c.kill(*(range(4) if everyone else [leader]))
         c.start(*range(4))

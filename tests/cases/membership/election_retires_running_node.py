@@ -5,7 +5,7 @@ must not be taken for down and retired. In the control it is late just the same,
 import signal
 import time
 
-from cases.rig.basics import ROOT, shell, until
+from cases.rig.basics import ROOT, need_luck, shell, until
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import url_lines, write
 
@@ -23,7 +23,7 @@ def show(control):
     drain = c.spawn_for_text("cluster", "drain", f"n{node}")
     until(lambda: c.config()["nodes"][node]["drained"], "the drain to begin")
     time.sleep(2)
-    assert drain.poll() is None, "the drain had ended"
+    need_luck(drain.poll() is None, "the drain had ended")
 
     c.processes[node].send_signal(signal.SIGSTOP)
     shell("tc qdisc del dev lo root")

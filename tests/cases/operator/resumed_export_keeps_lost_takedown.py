@@ -8,7 +8,7 @@ import glob
 import time
 from pathlib import Path
 
-from cases.rig.basics import ROOT, shell, until
+from cases.rig.basics import ROOT, need_luck, shell, until
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import sorted_lines, url_lines
 
@@ -30,7 +30,7 @@ def show(control):
     until(lambda: len(glob.glob("out/.x.*/*/notes/*.totals")) > 100, "some parts")
     client.kill()
     time.sleep(1)
-    assert not Path("out/x").exists(), "the export had ended"
+    need_luck(not Path("out/x").exists(), "the export had ended")
 
     c.stop(*NODES)
     if not control:

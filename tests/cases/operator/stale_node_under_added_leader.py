@@ -6,7 +6,7 @@ With one machine at fault, the job commits all keys."""
 
 import shutil
 
-from cases.rig.basics import shell
+from cases.rig.basics import need_luck, shell
 from cases.rig.disks import fill_up
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import local_files, sorted_lines
@@ -34,7 +34,7 @@ def let_added_host_lead(spoil):
             c.start(leader)
         if c.ready(6, must=False) and c.leader_number() == 4:
             break
-    assert c.leader_number() == 4, "n4 never led"
+    need_luck(c.leader_number() == 4, "n4 never led")
     return c, keys, pattern
 
 

@@ -8,7 +8,7 @@ import time
 
 from cluster_fixture import BINARY
 
-from cases.rig.basics import ROOT, need, say
+from cases.rig.basics import ROOT, need, need_luck, say
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import sorted_lines, url_lines, write
 from cases.runner import OLD_RELEASE
@@ -33,7 +33,7 @@ def show(control):
     c.must("job", "wait", job)
     c.require_table("index", sorted_lines(line for line in old + new if line not in listed))
     report = c.report(job)
-    assert report["submitted_unix_ms"] / 1000 + report["seconds"] > upgraded, "it had ended before the stop"
+    need_luck(report["submitted_unix_ms"] / 1000 + report["seconds"] > upgraded, "it had ended too soon")
     say({field: report[field] for field in ("files_reused", "files_unused", "listed")})
     got = report["input_keys"], report["dropped"]["removed"], report["listed"]["unmatched"]
     want = len(old + new), len(listed), 0

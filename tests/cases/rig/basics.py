@@ -38,6 +38,17 @@ def need_cores(count):
     need(len(os.sched_getaffinity(0)) >= count, f"{count} cores")
 
 
+class Unlucky(Exception):
+    """The set-up did not lead to the state that the case is about, so nothing was judged."""
+
+
+def need_luck(has_come, otherwise):
+    """For what no promise settles: where a copy lies, who leads, or whether a signal came in time.
+    The runner then sets the case up anew."""
+    if not has_come:
+        raise Unlucky(otherwise)
+
+
 def shell(command, text=None, check=True):
     done = subprocess.run(command, shell=True, input=text, capture_output=True, text=True)
     assert not check or done.returncode == 0, f"{command}: {done.stderr}"

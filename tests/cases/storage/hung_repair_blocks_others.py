@@ -5,7 +5,7 @@ import os
 import signal
 import time
 
-from cases.rig.basics import say, wait
+from cases.rig.basics import need_luck, say, wait
 from cases.rig.disks import mount_bindfs
 from cases.rig.inputs import url_file
 from cases.rig.local import LocalCluster, has_two_copies_of_all
@@ -35,7 +35,7 @@ def show(control):
         return sum(node in two and HUNG in two for two in c.holders("t"))
 
     lost = max((node for node in ("n0", "n1", "n2", "n3", "n4", "n5") if node != leader), key=shared)
-    assert shared(lost) and leader != HUNG, "no machine shares a range with the disk that is to hang"
+    need_luck(shared(lost) and leader != HUNG, "no machine shares a range with the disk that is to hang")
     jobs = {one["version"]: one["job"] for one in c.json("versions", "t", "--json")["versions"]}
     say("leader", leader, "| destroying", lost, "which shares", shared(lost), "current ranges with", HUNG)
 
