@@ -6,7 +6,7 @@ Found by a tester, a model, in release 0.8.0.
 
 **Cause.** The first 4 KiB had no tag.
 
-**Fix.** A full head of comments, one of which spans lines, is taken for a page. Keys that are each a comment still pass. A page behind 4 KiB of blank lines does too: empty keys are legal, and readers see only the head.
+**Fix.** A full head of comments, one of which spans lines, is taken for a page. Keys that are each a comment still pass. Blank lines have [a fix of their own](page-behind-blank-lines-commits.md).
 
 **Test.** `files/page_behind_comment_commits_as_keys`.
 

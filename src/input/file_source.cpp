@@ -11,6 +11,7 @@
 #include "base/disk_call.h"
 #include "base/error.h"
 #include "input/decoding/compression.h"
+#include "input/decoding/foreign_formats.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
@@ -29,7 +30,7 @@ FileSource::FileSource(InputFile file, std::function<void(uint64_t)> note_read)
   }
   if (seekable_) origin_ = static_cast<uint64_t>(::lseek(file_.descriptor(), 0, SEEK_CUR));
   seekable_ = seekable_ || file_.is_object();
-  head_ = peek(0, kHeadBytes);
+  head_ = read_head([this](size_t offset, size_t size) { return peek(offset, size); });
   if (head_.size() < kHeadBytes) end_ = head_.size();
 }
 

@@ -24,7 +24,7 @@ class JoinedMembers final : public Source {
         return 0;
       }
       if (last_.bytes > 0) before_last_ = std::exchange(last_, {});
-      if (checks_) read_head();
+      if (checks_) check_head();
     }
     const size_t got = unread_.copy(out, size);
     unread_.remove_prefix(got);
@@ -57,11 +57,19 @@ class JoinedMembers final : public Source {
         name_);
   }
 
-  void read_head() {
+  std::string unpack(size_t most_bytes) {
+    std::string bytes(most_bytes, '\0');
     size_t size = 0;
-    for (size_t got = 1; got > 0 && size < head_.size(); size += got)
-      got = decoder_->read(head_.data() + size, head_.size() - size);
-    unread_ = {head_.data(), size};
+    for (size_t got = 1; got > 0 && size < most_bytes; size += got)
+      got = decoder_->read(bytes.data() + size, most_bytes - size);
+    bytes.resize(size);
+    return bytes;
+  }
+
+  void check_head() {
+    head_ = at_start_ ? read_head([this](size_t, size_t size) { return unpack(size); }) : unpack(kHeadBytes);
+    unread_ = head_;
+    const size_t size = head_.size();
     // A later member may start inside a key, so a few bytes prove nothing there, and neither do tags.
     constexpr size_t kLeastLaterBytes = 20;
     if (at_start_ || size >= kLeastLaterBytes) refuse_binary_format(unread_, name_);
@@ -76,7 +84,7 @@ class JoinedMembers final : public Source {
   bool in_member_ = false;
   Member last_;
   Member before_last_;
-  std::array<char, kHeadBytes> head_;
+  std::string head_;
   std::string_view unread_;  // of the head
 };
 

@@ -221,6 +221,16 @@ bool is_http_reply(std::string_view head) {
 
 }  // namespace
 
+std::string read_head(const std::function<std::string(size_t offset, size_t size)>& read) {
+  constexpr size_t kMostBytes = 128 << 10;
+  std::string head;
+  for (size_t size = kHeadBytes; size <= kMostBytes; size *= 2) {
+    head += read(head.size(), size - head.size());
+    if (head.size() < size || trimmed(head).size() >= kHeadBytes / 2) break;
+  }
+  return head;
+}
+
 bool is_text(std::string_view bytes) {
   return std::ranges::none_of(bytes, [](char byte) { return is_control(static_cast<uint8_t>(byte)); });
 }

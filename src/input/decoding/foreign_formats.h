@@ -1,13 +1,19 @@
 #pragma once
 
+#include <functional>
+#include <string>
 #include <string_view>
 
-// Content that is not lines of keys. Each check takes the first kHeadBytes, or all if there are fewer, and
+// Content that is not lines of keys. Each check takes a head, as `read_head` gives it, and
 // throws kBadInput with `name`, the format and what to do. Keys may be any bytes, so a magic number alone
 // is not enough: the bytes after it must fit the format too.
 namespace prefixsort {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+// The first kHeadBytes, or all if there are fewer. White space tells nothing, so more is read behind it.
+// `read` gives fewer bytes than it is asked for only at the end.
+std::string read_head(const std::function<std::string(size_t offset, size_t size)>& read);
 
 // Archives, compressed data, UTF-16 and UTF-32.
 void refuse_binary_format(std::string_view head, std::string_view name);

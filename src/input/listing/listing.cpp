@@ -2,12 +2,15 @@
 // A share is an equal stretch of that scale.
 #include "input/listing/listing.h"
 
+#include <fcntl.h>
 #include <fmt/compile.h>
+#include <sys/param.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "input/file_status.h"
 #include "input/listing/path_list.h"
@@ -44,6 +47,24 @@ std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint3
       stretches.push_back(share);
   }
   return stretches;
+}
+
+// Whether a link on the way to the file was made or renamed after that time.
+bool has_newer_link(const Path& path, uint64_t since_ns, int links_left = MAXSYMLINKS) {
+  const DiskCall call(Storage::kInput);
+  Path place;
+  for (const Path& step : path) {
+    place /= step;
+    struct stat status{};
+    if (!ask_status(AT_FDCWD, place.c_str(), AT_SYMLINK_NOFOLLOW, status)) return true;
+    if (!S_ISLNK(status.st_mode)) continue;
+    std::error_code error;
+    const Path target = place.parent_path() / std::filesystem::read_symlink(place, error);
+    if (error || links_left == 0 || listed_file(place, status).changed_ns > since_ns ||
+        has_newer_link(target, since_ns, links_left - 1))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -102,7 +123,9 @@ struct Listing::State {
   }
 
   FileState listed_state(const ListedFile& file, const std::optional<FileState>& now) const {
-    const bool may_be_copy = now && now->changed_ns <= copied_by_ns;
+    // A link that was switched leads to an old file too, and perhaps to one of the same size and time.
+    const bool may_be_copy = now && now->changed_ns <= copied_by_ns && now->changed_ns != file.changed_ns &&
+                             !has_newer_link(file.path, copied_by_ns);
     return {file.bytes, file.modified_ns, may_be_copy ? now->changed_ns : file.changed_ns, seen_us};
   }
 
