@@ -12,6 +12,15 @@
 namespace prefixsort {
 namespace {
 
+// Releases up to 0.7.0 stored these errors with a listed key, which the read-only token must not see.
+std::string without_keys(const std::string& error) {
+  for (const char* start : {"the --remove list has CR line ends, as in ",
+                            "the --remove list has CRLF or CR line ends, but the keys do not: "}) {
+    if (error.starts_with(start)) return "the --remove list has CRLF or CR line ends, but the keys do not";
+  }
+  return error;
+}
+
 constexpr std::array kStateNames = {"loading", "queued", "running", "committed", "failed", "cancelled"};
 constexpr std::array kMirrorStateNames = {"none", "running", "done", "off"};
 constexpr std::array kBottleneckNames = {"", "links", "cores", "disks"};
@@ -62,7 +71,7 @@ Json identity_json(const pb::JobView& job) {
                {"seconds", to_seconds(std::max<int64_t>(0, end_ms - record.submitted_unix_ms()))},
                {"mirror_state", kMirrorStateNames.at(job.mirror_state())}};
   if (record.version() != 0) json["version"] = record.version();
-  if (!record.error().empty()) json["error"] = record.error();
+  if (!record.error().empty()) json["error"] = without_keys(record.error());
   return json;
 }
 
