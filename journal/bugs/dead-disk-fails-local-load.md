@@ -1,9 +1,13 @@
 # A dead disk fails `load --local` at once
 
-Found by a tester, a model, that checked a record of clients against the promises. **It is open, and no fix was tried.**
+Found by a tester, a model, that checked a record of clients against the promises.
 
-**How it shows.** A node's disk is known to be dead, and `load --local` exits 1 with a raw I/O error. `submit --local` waits `--patience` for that node. Nothing is stored.
+**How it showed.** A node's disk is known to be dead, and `load --local` exits 1 with a raw I/O error. `submit --local` waits `--patience` for that node. Nothing is stored.
 
 **Cause, by reading.** `client/upload.cpp` takes a disk's error from a loading node as final.
 
-**Test.** The case `dead-disk-fails-local-load`, marked.
+**Fix.** If the leader knows that this node's disk has failed, the load waits for `--patience`, and calls again once the node has a disk. A full disk still fails it at once, and so does one whose death the leader has not yet heard of.
+
+**Test.** The case `dead-disk-fails-local-load`.
+
+**Cost.** One call for the status each second while it waits.

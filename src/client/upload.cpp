@@ -71,8 +71,9 @@ pb::JobSpec with_removals(pb::JobSpec spec, const RemovalLists* removals) {
   return spec;
 }
 
-pb::JobSpec with_patience(int64_t patience_ms) {
+pb::JobSpec spec_of_load(const std::string& dataset, int64_t patience_ms) {
   pb::JobSpec spec;
+  spec.set_input(dataset);
   spec.set_patience_ms(patience_ms);
   return spec;
 }
@@ -115,6 +116,12 @@ pb::Shortfall await_holders(const std::function<pb::Shortfall()>& offer, int64_t
   }
 }
 
+bool has_failed_disk(ClusterClient& client, NodeId node) {
+  const pb::StatusReply status = fetch_status(client);
+  return std::cmp_less(node, status.nodes_size()) &&
+         status.nodes(static_cast<int>(node)).last().disk_failed();
+}
+
 // A few nodes opposite this one that are apart from it, or failing that on other machines.
 void add_partners(const ClusterFile& cluster, const CopySets& copy_sets, const std::vector<NodeId>& nodes,
                   NodeId origin, pb::LoadLocal& load) {
@@ -151,7 +158,7 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
 }
 
 Upload::Upload(ClusterClient& client, std::string dataset, int64_t patience_ms)
-    : Upload(client, with_patience(patience_ms), nullptr, {}) {
+    : Upload(client, spec_of_load(dataset, patience_ms), nullptr, {}) {
   dataset_ = std::move(dataset);
 }
 
@@ -301,7 +308,8 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
   });
 }
 
-// A call stays open while its node is silent. One that breaks is made again once the node answers.
+// A call stays open while its node is silent. One that breaks is made again once the node answers and
+// has a disk.
 void Upload::call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply& take) {
   const auto nodes = std::views::keys(requests);
   StallWatch stalls(client_.network(), {nodes.begin(), nodes.end()});
@@ -326,8 +334,22 @@ void Upload::call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply&
   });
   std::map<NodeId, int64_t> broken_ms;  // of the calls that are not open
   std::map<NodeId, uint8_t> breaks;
+  std::map<NodeId, int64_t> disk_failed_ms;
   for (const NodeId node : nodes) broken_ms[node] = 0;
   while (!requests.empty()) {
+    std::erase_if(disk_failed_ms, [&](const auto& entry) {
+      const NodeId node = entry.first;
+      if (stalls.heard_ms(node) <= broken_ms.at(node)) return false;
+      if (!has_failed_disk(client_, node)) return true;
+      if (steady_ms() - entry.second >= patience_ms_) {
+        fail(Fault::kFailed,
+             "gave up after {}: the disk of {} has failed or is not mounted; mend it, or name the nodes that "
+             "hold input with --nodes",
+             format_duration(patience_ms_), client_.node_name(node));
+      }
+      broken_ms[node] = steady_ms();
+      return false;
+    });
     std::erase_if(broken_ms, [&](const auto& entry) {
       const NodeId node = entry.first;
       if (stalls.heard_ms(node) <= entry.second) return false;
@@ -340,7 +362,13 @@ void Upload::call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply&
     if (!finished) continue;
     const auto node = static_cast<NodeId>(finished->tag);
     if (const std::optional<Error>& error = finished->reply.error) {
-      if (error->fault() != Fault::kUnreachable || ++breaks[node] == UINT8_MAX) throw Error(*error);
+      if (error->fault() == Fault::kDisk && has_failed_disk(client_, node)) {
+        disk_failed_ms[node] = steady_ms();
+        waiting_(client_.node_name(node));
+      } else if (error->fault() != Fault::kUnreachable) {
+        throw Error(*error);
+      }
+      if (++breaks[node] == UINT8_MAX) throw Error(*error);
       broken_ms[node] = steady_ms();
       continue;
     }

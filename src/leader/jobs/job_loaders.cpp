@@ -20,8 +20,11 @@ bool is_named(const Records& records, const std::string& table, uint64_t job) {
 
 }  // namespace
 
-void JobQueue::hear_loader(uint64_t job, const Call& call) {
-  if (loading_.contains(job)) loaders_[job] = {{call->connection, context_.host.steady_ms()}};
+void JobQueue::hear_loader(uint64_t job, const Call& call, std::string dataset) {
+  if (!loading_.contains(job)) return;
+  Loader& loader = loaders_[job];
+  if (dataset.empty()) dataset = loader.dataset;
+  loader = {.contact = {call->connection, context_.host.steady_ms()}, .dataset = std::move(dataset)};
 }
 
 void JobQueue::inquire_after(uint64_t load) {
@@ -45,9 +48,12 @@ bool JobQueue::is_in_the_way(uint64_t load) const {
   const pb::JobRecord& record = context_.records.job(load);
   if (record.offered_base() != 0 && !is_named(context_.records, record.loading_for(), record.offered_base()))
     return true;
+  const std::string& dataset = loaders_.at(load).dataset;
   const auto is_behind = [&](uint64_t other) {
     const pb::JobRecord& later = context_.records.job(other);
-    return table_of(later) == table_of(record) && later.sequence() > record.sequence();
+    if (later.sequence() <= record.sequence()) return false;
+    if (!table_of(record).empty()) return table_of(later) == table_of(record);
+    return !dataset.empty() && loaders_.contains(other) && loaders_.at(other).dataset == dataset;
   };
   const auto is_on_drained_node = [&](const auto& chunk) {
     return std::ranges::any_of(chunk.second, [&](NodeId node) { return context_.world.nodes[node].drained; });

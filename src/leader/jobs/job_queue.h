@@ -30,7 +30,7 @@ class JobQueue {
 
   pb::Accepted begin_load(const pb::BeginLoad& request);
   // Any call of a loading client shows that it lives.
-  void hear_loader(uint64_t job, const Call& call);
+  void hear_loader(uint64_t job, const Call& call, std::string dataset = {});
   // Keeps what is offered for as long as the load lasts, whose client may be paused. Returns the offer.
   pb::BaseFiles keep_base(uint64_t load, pb::BaseFiles offer);
   void commit_load(const pb::CommitLoad& request, const Call& call);
@@ -62,6 +62,7 @@ class JobQueue {
     int64_t next_inquiry_ms = 0;
     bool seen_connected = false;
     bool seen_hung_up = false;
+    std::string dataset;  // if it loads one, and began under this leader
   };
 
   void inform_registry();
