@@ -12,4 +12,5 @@ Found by a tester, a model, in release 0.8.0.
 
 **Cost.** Up to three syncs for each list that a node stores. It was not timed.
 
-**Still open.** In one full run on a busy machine, the job committed all its keys and those of the later file too. One list was still a draft, so the power may have failed before the listing was settled; that is not confirmed.
+**A fault of the case.** It later failed with the keys of the new file in the table. It cut the power once the job's phase was `sorting`, which it is from the start, while the files are still being listed.
+A job whose list is not yet in the catalogue rightly lists again. The case now waits until a node opens an input file, and demands what it did.

@@ -56,8 +56,8 @@ class Audit:
         await_true(lambda: self.wire.totals()[0] > share * KEYS[2], "the exchange to be under way", 0.02)
         return job
 
-    def close(self, job: str, may_lack: int = 0) -> Event:
-        """Only a report that names some node as unknown may lack bytes."""
+    def close(self, job: str, may_lack: int = 0, repair_goes_on: bool = False) -> Event:
+        """A report may lack bytes only if it names some node as unknown, or is taken during a repair."""
         self.client.job("wait", job)
         self.client.await_everyone()
         arrived, _, connections = self.wire.totals()
@@ -71,14 +71,14 @@ class Audit:
             await_true(self.is_quiet, "the links to empty", 0)
             arrived, left, connections = self.wire.totals()
             least = self.least(arrived, connections) - may_lack
-            if counted >= least:
+            if counted >= least or not repair_goes_on:
                 break
-            # A repair may have gone on after the report. No other counter may make up for what it lacks.
+            # No other counter may make up for what the first report lacks.
             copied = self.client.job("report", job)["json"]["bytes"]["mirror"] - report["bytes"]["mirror"]
             counted = job_bytes(report) + copied
             expect(counted >= least, f"a later report lacks {least - counted} bytes from before it; {told}")
         broken = max(0, connections - self.usual_connections())
-        told = f"{counted} bytes with later repairs; {arrived} arrived and {left} left; {told}"
+        told = f"{counted} bytes; {arrived} arrived and {left} left; {told}"
         self.bed.record.add("audit", told=told, least=least, connections=connections)
         expect(least <= counted <= left + UNSENT_BYTES * broken, f"the report has {told}")
         for machine in self.bed.machines:
@@ -142,7 +142,7 @@ def repair_goes_on(bed: Testbed, client: Client) -> None:
     at_commit = audit.wire.totals()[0]
     with strike(bed, pause_node, follower(bed), Random(1)):
         await_true(lambda: audit.wire.totals()[0] > at_commit + KEYS[2] // 100, "the repair", 0.02)
-    audit.close(job)
+    audit.close(job, repair_goes_on=True)
 
 
 def later_night(change: str, fault: Fault | None) -> Scenario:
