@@ -49,8 +49,8 @@ A list of paths that is itself an unchecked object is logged but not counted.
 
 ## Limits
 
-Two cases demanded what no client can do, and were replaced. `s3-lasting-damage-without-checksum` now demands the warning; [here](bugs/s3-lasting-damage-commits.md) is why nothing more is possible.
-`s3-made-up-etag-of-parts-fails-job` now demands the right table or a failure that names the cure, since its server answers just as that of `s3-lasting-damage-in-parts-commits` does.
+Two cases demand what no client can do. For a while they accepted less, and now they are marked as open. Beside `s3-lasting-damage-without-checksum`, `s3-unchecked-object-gives-no-warning` demands the warning; [here](bugs/s3-lasting-damage-commits.md) is why nothing more is possible.
+Beside `s3-made-up-etag-of-parts-fails-job`, `s3-made-up-etag-gives-no-advice` demands the right table or a failure that names the cure, since its server answers just as that of `s3-lasting-damage-in-parts-commits` does.
 
 Directory buckets are refused by name. They need other endpoints and signatures, list keys in no order, and there was none to test on. AWS, lakeFS and SeaweedFS themselves were not run for this change; a stand-in plays them.
 

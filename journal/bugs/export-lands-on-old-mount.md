@@ -11,3 +11,6 @@ A tester, a model, guessed it from [the same bug in S3](s3-export-lands-in-other
 **Tests.** The cases `two-nodes-export-to-old-mount` and `export-needs-two-mounts`.
 
 **Cost.** Where at most half of the machines mount the folder, some others get an empty draft on their own disks. If half hang, an export starts about 20 s later. An old mount still wins if as many working machines see it as the new one.
+
+**What is left has no fix.** The vote has given way to [an identity](../output-root-identity.md). If most machines find it, and a few see an empty folder, the few may have the new server or a bare mount point.
+Every call gets the same answer in both, and in the second the export must go on. Only the operator knows, and `output-root set` says it. The marked case `export-lands-on-old-mount` shows it.

@@ -11,3 +11,5 @@ The case's stale views are snapshots, which no call can tell from the truth. Wha
 Waiting for every silent machine, for all of `--patience`, would pass the case, and still not help against a longer pause. It was rejected, since one dead machine would then hold up every shared job.
 
 **Test.** `files/paused_fresh_machine_commits_short`, marked as open.
+
+**No fix is possible** while a `--shared` job must outlive a dead machine. Whatever time it waits, a longer pause gives the other two the same answers as that death does.

@@ -1,6 +1,6 @@
 """MinIO runs with --no-compat, and an object is uploaded in parts with neither a checksum nor Content-MD5.
-Its ETag is made up, which no answer tells from damage. So a job must commit the right table, or fail and name
-the object, this cause and the cure. In the control, the parts have Content-MD5, and it must commit."""
+Its ETag is made up, but the object is sound, so a job must commit. In the control, the parts have
+Content-MD5."""
 
 import os
 from pathlib import Path
@@ -15,7 +15,7 @@ from cases.rig.local import LocalCluster
 from cases.rig.s3 import start_s3
 
 
-def show(control):
+def show(control, may_refuse=False):
     need(s3_fixture.MINIO, "MinIO: run scripts/setup-minio")
     Path("server").write_text(f'#!/bin/sh\nexec "{s3_fixture.MINIO}" --no-compat "$@"\n')
     os.chmod("server", 0o755)
@@ -34,4 +34,5 @@ def show(control):
     if status == 0:
         c.require_table("t", sorted_text(text))
     is_clear = all(words in said for words in (f"s3://{BUCKET}/keys", "--no-compat", "Content-MD5"))
-    return status != 0 and (control or not is_clear), f"submit exits {status}: {said[-220:]}"
+    is_excused = may_refuse and is_clear and not control
+    return status != 0 and not is_excused, f"submit exits {status}: {said[-220:]}"
