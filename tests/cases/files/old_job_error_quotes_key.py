@@ -1,4 +1,4 @@
-"""Two jobs fail on release 0.7.0, for the line ends of their `--remove` lists, with errors that quote a listed
+"""Two jobs fail on 0.7.0, for the line ends of their `--remove` lists, with errors that quote a listed
 key. After the upgrade, the read-only token must not see it. In the control, they fail after the upgrade."""
 
 from cluster_fixture import BINARY
