@@ -8,6 +8,7 @@ namespace prefixsort {
 
 // The last check of files that are about to be deleted, whoever chose them: none that a version or dataset
 // names may be left on under two machines. It turns a wrong choice into a leak.
+// Nor does a layer go that the last copy of a range rests on, since that copy's own may prove damaged.
 class DeletionGuard {
  public:
   DeletionGuard(const World& world, const FileIndex& index, const std::vector<PlacedFile>& doomed);
@@ -18,10 +19,14 @@ class DeletionGuard {
   std::vector<PlacedFile> allowed() const;
 
  private:
+  void spare_layers_below(const FileKey& segment, const std::vector<NodeId>& holders);
+
+  const FileIndex& index_;
   const std::vector<PlacedFile>& doomed_;
   boost::unordered_flat_map<FileKey, size_t> machines_left_;  // only where that is under two
   std::set<uint64_t> jobs_;                                   // of those files
   std::set<FileKey> spared_;
+  std::set<std::pair<NodeId, FileKey>> spared_layers_;
 };
 
 }  // namespace prefixsort

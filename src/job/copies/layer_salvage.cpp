@@ -11,17 +11,23 @@ std::vector<NodeCommand> LayerSalvage::advance() {
   for (const auto& [job, files] : index_.jobs()) {
     for (const auto& [node, id] : files.damaged) {
       if (!world_.up(node) || busy_until_ms_.contains(node)) continue;
+      if (failed_.contains(node) && failed_.at(node).contains(id)) continue;
       const std::optional<PlacedFile> layer = find_missing_layer(node, {job, pb::KIND_DAMAGED, id, 0});
       if (!layer) continue;
       busy_until_ms_[node] = INT64_MAX;
       NodeCommand& copy =
           commands.emplace_back(copy_command(layer->name, layer->node, node, Counter::kMirror));
       copy.request.mutable_copy_file()->set_is_repair(true);
-      copy.settled = [this, target = node](const Outcome& outcome) {
-        busy_until_ms_[target] = world_.now_ms + (outcome.error ? kRetryMs : 0);
+      copy.settled = [this, target = node, file = id](const Outcome& outcome) {
+        busy_until_ms_[target] = world_.now_ms;
+        if (outcome.error) failed_[target].insert(file);
       };
     }
   }
+  // A node that has nothing else to try rests, and then begins again.
+  std::erase_if(failed_, [&](const auto& node) {
+    return busy_until_ms_.try_emplace(node.first, world_.now_ms + kRetryMs).second;
+  });
   return commands;
 }
 

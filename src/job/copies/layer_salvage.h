@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "job/file_index.h"
 #include "job/world.h"
@@ -25,6 +26,8 @@ class LayerSalvage {
   const World& world_;
   const FileIndex& index_;
   std::map<NodeId, int64_t> busy_until_ms_;
+  // Set-aside files whose layer did not arrive. Their node's others get a turn before they get another.
+  std::map<NodeId, std::set<uint64_t>> failed_;
 };
 
 }  // namespace prefixsort
