@@ -14,3 +14,6 @@ At first only the first refusal was capped, and a tester showed the same with a 
 **Tests.** The cases `one-late-refusal-fails-merge` and `one-late-refusal-fails-drain` (a tester saw `cluster drain` fail in the same way, 2 of 2), and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.
 
 **Open again.** In one of three full runs after the fixes since 0.8.0, a task of the merge failed on the full disk, and the merge had not ended 60 s later. The cause has not been found, and may be one of those fixes.
+
+Run on its own, four at a time, the case stalled in 5 runs of 12. In the one log that was read, a single task of the merge failed on the full node, as it wrote a spill file, and no node logged anything afterwards.
+One guess, which was not tested: that attempt had used up the byte bound, so the range waits for `--patience`.
