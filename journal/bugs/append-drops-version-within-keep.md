@@ -1,11 +1,13 @@
-# Append drops version within keep
+# An append drops a version within `--keep`
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model. **It is fixed.**
 
-**How it showed.** After a `rollback` to a job's version, the next append deletes the kept version with the earlier appends, even with `--keep 30` and only four versions. It came with a fix since 0.8.0.
+**How it showed.** After a `rollback` to a job's version, the next append deleted the kept version with the earlier appends, even with `--keep 30` and only four versions. It came with a fix since 0.8.0.
 
-**Cause, by the tester's reading.** `drop_old_versions` (src/job/versions.cpp:170) keeps one append's version for each job's version (`lines_with_append`), however much room `--keep` has left.
+**Cause.** `drop_old_versions` kept one append's version for each job's version, however much room `--keep` had left.
 
-**Fix.** None yet.
+**Fix.** Further rows of appends on one version stay, latest first, while `--keep` has room to spare. The tester proposed to count each row towards `--keep`. That was rejected, since repeated rollbacks would then push out the versions of jobs.
 
-**Test.** The case `append-drops-version-within-keep`, which is expected to fail.
+**Test.** The case `append-drops-version-within-keep`, which showed the bug before the fix.
+
+**Cost.** Such versions use disk space for longer, within `--keep`.

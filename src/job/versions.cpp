@@ -160,15 +160,21 @@ bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uin
   const int before = table.versions_size();
   bool wants_mirrored = true;
   std::set<uint64_t> lines;  // that are kept, each by the version that a job made
+  const auto line_of = [](const pb::Table::Version& version) {
+    return is_append(version) ? version.replaced() : version.number();
+  };
+  for (int at = before - 1; at >= 0 && lines.size() < table.keep(); --at)
+    lines.insert(line_of(table.versions(at)));
+  // Rollbacks can start any number of rows of appends on one line. They never push out a job's version.
+  int64_t spare = table.keep() - std::ssize(lines);
   std::set<uint64_t> lines_with_append;
   for (int at = before - 1; at >= 0; --at) {
     const pb::MirrorState state = mirror_state(table.versions(at).job());
     const pb::Table::Version& version = table.versions(at);
-    const uint64_t line = is_append(version) ? version.replaced() : version.number();
-    if (lines.size() < table.keep()) lines.insert(line);
-    const bool stays =
-        (lines.contains(line) && (!is_append(version) || lines_with_append.insert(line).second)) ||
-        (wants_mirrored && state == pb::MIRROR_STATE_DONE);
+    const uint64_t line = line_of(version);
+    const bool stays = (lines.contains(line) &&
+                        (!is_append(version) || lines_with_append.insert(line).second || spare-- > 0)) ||
+                       (wants_mirrored && state == pb::MIRROR_STATE_DONE);
     if (state == pb::MIRROR_STATE_DONE || (at == before - 1 && state == pb::MIRROR_STATE_OFF))
       wants_mirrored = false;
     if (!stays) table.mutable_versions()->DeleteSubrange(at, 1);
