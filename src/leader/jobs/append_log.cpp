@@ -106,18 +106,27 @@ void AppendLog::add(const pb::JobRecord& job, Records::Change& change) {
 
 void AppendLog::drop_old() {
   catch_up();
-  // Many go in one write. The last always stays, since it holds the count.
+  if (numbers_.empty()) return;
+  // Many go in one write, so the oldest may wait a little for the others.
   constexpr size_t kBatch = 64;
-  if (committed_ms_.size() <= kBatch) return;
-  const bool is_due = now_ms() - committed_ms_[kBatch - 1] >= hastened(kKeptMs);
+  const int64_t kept_ms = hastened(kKeptMs);
+  const int64_t slack_ms = kept_ms / 20;
+  const size_t records = committed_ms_.size();
+  size_t due = 0;
+  while (due < std::min(records, kBatch) && now_ms() - committed_ms_[due] >= kept_ms) ++due;
+  if (due < kBatch && now_ms() - committed_ms_.front() < kept_ms + slack_ms) due = 0;
   Records::Change change;
-  if (now_ms() - stored_ms_ >= hastened(kKeptMs) / 20) {
+  if (due == records) {
+    pb::AppendRecord empty;  // holds the count and the clock
+    empty.set_committed_ms(now_ms());
+    change.put(kKind, ticket(), empty);
+  } else if (records > kBatch && now_ms() - stored_ms_ >= slack_ms) {
     pb::AppendRecord latest = record(ticket() - 1);
     stored_ms_ = now_ms();
     latest.set_latest_until_ms(stored_ms_);
     change.put(kKind, ticket() - 1, latest);
   }
-  for (size_t count = 0; is_due && count < kBatch; ++count, ++first_, committed_ms_.pop_front()) {
+  for (; due > 0; --due, ++first_, committed_ms_.pop_front()) {
     const pb::AppendRecord oldest = record(first_);
     for (const uint64_t id : oldest.ids()) numbers_.erase(id);
     change.drop(kKind, first_);

@@ -22,6 +22,31 @@ struct ClockOnly : LeaderEnv {
 
 using AppendLogTest = RecordsTest;
 
+TEST_F(AppendLogTest, ALonePostIsForgottenInTimeAndItsLateCopyIsRefused) {
+  ClockOnly host;
+  AppendLog log(host, records_);
+  pb::JobRecord job;
+  job.set_version(1);
+  pb::Posts& posts = *job.mutable_spec()->mutable_append();
+  posts.add_posts()->set_id(7);
+  Records::Change change;
+  log.add(job, change);
+  records_.write(change, {});
+  host.now_ms = AppendLog::kKeptMs - 1;
+  log.drop_old();
+  EXPECT_TRUE(log.has_any(posts));
+
+  host.now_ms = AppendLog::kKeptMs * 11 / 10;
+  log.drop_old();
+  AppendLog successor(host, records_);
+  for (AppendLog* one : {&log, &successor}) {
+    EXPECT_FALSE(one->has_any(posts));
+    EXPECT_TRUE(one->find(posts).states(0).is_too_late());
+  }
+  posts.mutable_posts(0)->set_ticket(log.ticket());
+  EXPECT_NO_THROW(successor.check(posts));
+}
+
 class FullAppendLogTest : public AppendLogTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(LeaderChanges, FullAppendLogTest, testing::Bool());
 
