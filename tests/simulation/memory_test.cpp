@@ -142,6 +142,15 @@ TEST(LeaderMemory, JobsThatDoNotFitTogetherTakeTurns) {
   EXPECT_LE(small.cluster.take_most_memory_bytes(), kLimitBytes + (64 << 10));
 }
 
+TEST(JobIds, ALoadThatDrawsTheIdOfACommittedJobIsRefused) {
+  SmallLeader small(8);
+  const uint64_t job = small.submit("table", 10);
+  ASSERT_EQ(small.finish(job), "");
+  pb::Request request;
+  request.mutable_begin_load()->set_job(job);
+  EXPECT_TRUE(small.ask(request).error);
+}
+
 TEST(LeaderMemory, ALoadOfTooManyChunksIsEndedAndClearedAway) {
   SmallLeader small(8);
   pb::Request request;

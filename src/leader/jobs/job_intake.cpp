@@ -90,7 +90,13 @@ uint64_t JobQueue::find_request(const pb::JobSpec& spec) const {
 
 pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   const uint64_t job = request.job();
-  if (context_.records.jobs().contains(job)) return accepted(job);
+  if (context_.records.jobs().contains(job)) {
+    // A client repeats this call only before it hands its load over. So this one has drawn another's id.
+    const pb::JobRecord& known = context_.records.job(job);
+    if (known.has_spec() || known.state() == pb::JOB_COMMITTED)
+      fail(Fault::kFailed, "another job has the id {}; run it again", job_name(job));
+    return accepted(job);
+  }
   if (const uint64_t earlier = find_request(request.spec()); earlier != 0 || job == 0)
     return accepted(earlier);
   pb::JobRecord record = new_record(job);
