@@ -44,7 +44,10 @@ def show(control, lf=False, everyone=False):
         if lf or not has_ended() or state() != "failed":
             break
         c.slow_links("1gbit")
-    need_luck(state() == "running", "the job had already ended")
+        assert "CR" in (said := c.attempt("job", "wait", job)[2]), said
+    if (now := state()) != "running" and not lf:
+        assert now == "failed" and "CR" in c.attempt("job", "wait", job)[2], f"the job is {now}"
+    need_luck(now == "running", "the job had already ended")
     if not control:
         c.kill(*(range(4) if everyone else [leader]))
         c.start(*range(4))
