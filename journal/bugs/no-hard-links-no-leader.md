@@ -8,5 +8,4 @@ Found by a tester, a model, that tried the fix for full disks, which caused it. 
 
 **Fix.** The write goes on without the link. **Test.** The case `no-hard-links-no-leader`, which failed before. **Cost.** None.
 
-**Left.** `later-records/` is made of hard links, as in 0.6.0. On such a disk, a keeper that was given up and returns with later writes refuses to be overwritten, and never catches up.
-The next tester showed that, as the case `later-records-need-hard-links`, which is marked. No fix was tried: a copy could need as much room again as the node's files.
+**Elsewhere.** `later-records/` [needed hard links too](later-records-need-hard-links.md).

@@ -19,6 +19,35 @@ constexpr const char* kLogName = "records";
 constexpr const char* kDraftName = "records.draft";
 constexpr const char* kPromiseName = "promise";
 
+std::vector<Path> files_at(const Path& path) {
+  if (!is_directory(path)) return {path};
+  std::vector<Path> files;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(path))
+    if (entry.is_regular_file()) files.push_back(entry);
+  return files;
+}
+
+// Some file systems have no hard links. A copy is begun only if it leaves the node room.
+void link_or_copy(const Path& from, const Path& to) {
+  using enum std::filesystem::copy_options;
+  std::error_code error;
+  copy(from, to, recursive | create_hard_links, error);
+  if (!error) return;
+  if (error != std::errc::operation_not_permitted && error != std::errc::operation_not_supported &&
+      error != std::errc::function_not_supported && error != std::errc::cross_device_link)
+    fail(Fault::kDisk, "cannot link {} into {}: {}", from.string(), to.string(), error.message());
+  remove_all(to);
+  uint64_t bytes = kSlackBytes;
+  for (const Path& file : files_at(from)) bytes += file_size(file);
+  if (space(to.parent_path()).available < bytes)
+    fail(Fault::kDisk,
+         "{} has writes that the cluster went on without, and no room for a copy: stop the node, "
+         "and move its folder away",
+         from.string());
+  copy(from, to, recursive);
+  for (const Path& file : files_at(to)) File::open(file).sync();
+}
+
 }  // namespace
 
 Keeper::Keeper(Path folder, NodeId self, Path gap_file, Path sequence_file)
@@ -110,11 +139,13 @@ void Keeper::write_founding(Founding founding) {
 // Keepers that were given up know nothing of the gap. With one that has forgotten it they would be a quorum.
 void Keeper::note_last_gap() {
   const uint64_t epoch = last_gap_epoch();
-  if (gap_file_.empty() || std::exchange(noted_gap_, epoch) == epoch) return;
+  if (gap_file_.empty() || (noted_gap_ == epoch && !lacks_gap_note_)) return;
+  noted_gap_ = epoch;
   try {
     write_number_file(gap_file_, epoch, 0644);
+    lacks_gap_note_ = false;
   } catch (const Error& error) {
-    log("gap_not_noted", "{}", error.what());
+    if (!std::exchange(lacks_gap_note_, true)) log("gap_not_noted", "{}", error.what());
   }
 }
 
@@ -126,9 +157,9 @@ void Keeper::note_last_write() {
     const File file =
         exists(sequence_file_) ? File::open_for_writing(sequence_file_) : File::create(sequence_file_, 0644);
     file.write_at(0, number_file_text(stamp().sequence));
+    lacks_sequence_note_ = false;
   } catch (const std::exception& error) {
-    log("sequence_not_noted", "{}", error.what());
-    sequence_file_.clear();
+    if (!std::exchange(lacks_sequence_note_, true)) log("sequence_not_noted", "{}", error.what());
   }
 }
 
@@ -227,7 +258,6 @@ bool Keeper::install(const keeper::Request::Install& request) {
 
 // This disk may have the only trace of a confirmed commit. Links keep its files from the leader's clearing.
 void Keeper::keep_later_records(const std::string& config_bytes) {
-  using enum std::filesystem::copy_options;
   const keeper::Config config = parse_config(config_bytes);
   if (!log_ || !may_join(founding_, config.founding()) || !is_given_up(config, stamp(), log_->config()))
     return;
@@ -237,8 +267,7 @@ void Keeper::keep_later_records(const std::string& config_bytes) {
   remove_all(kept);  // of an attempt that broke off
   make_folder(kept / folder_.filename());
   for (const Path& part : {Path("data"), folder_.filename() / kLogName})
-    if (const Path from = folder_.parent_path() / part; exists(from))
-      copy(from, kept / part, recursive | create_hard_links);
+    if (const Path from = folder_.parent_path() / part; exists(from)) link_or_copy(from, kept / part);
   for (const auto& entry : std::filesystem::recursive_directory_iterator(kept))
     if (entry.is_directory()) sync_folder(entry);
   sync_folder(kept);

@@ -56,6 +56,9 @@ class Keeper {
   Path gap_file_;
   uint64_t noted_gap_ = 0;
   Path sequence_file_;
+  // Notes that could not be written are tried again with each write.
+  bool lacks_gap_note_ = false;
+  bool lacks_sequence_note_ = false;
   bool has_gone_back_ = false;
   Path kept_folder_ = folder_.parent_path() / "later-records";
   Reserve reserve_ = reserve_of(folder_);
