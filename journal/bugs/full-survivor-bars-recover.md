@@ -1,4 +1,4 @@
-# A survivor with a full disk bars `cluster recover` (open)
+# A survivor with a full disk bars `cluster recover`
 
 Found by a tester (a model).
 
@@ -6,8 +6,8 @@ Found by a tester (a model).
 
 **Cause.** `recover` now [makes its gap in the revisions first](host-back-during-recover-undoes-it.md), which the survivors must store.
 
-**Fix.** None was tried. Without the gap, a returning host can undo later revocations, which is worse. Keeping the claim in the data folder too would end it.
+**Fix.** A keeper whose host's folder is full stores its claim in its data folder, and the later of the two counts. A bundle that leaves the secrets as they are counts as stored once the data folder has it. New secrets still need room in the host's folder, since etcd reads them there.
 
-**Test.** `tests/cases/membership/full_survivor_bars_recover.py`, marked as open.
+**Test.** The case `full-survivor-bars-recover`.
 
-**Cost.** The operator must free some space there first.
+**Cost.** One more small file, `agreed/claim`. The host's `cluster.json` stays behind until the next change, `sync` or start that finds room.

@@ -2,6 +2,7 @@
 #include "format/block_index.h"
 
 #include <malloc.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -120,16 +121,16 @@ void stop_when_moved(const Node& server, ClusterFile known) {
   }
 }
 
-// A host that was added without a quorum may have been dropped again. The etcd member ends with the thread
-// that started it.
+// The etcd member ends with the thread that started it.
 [[noreturn]] void restart_when_needed(const AgreedConfig& agreed, const Path& file, const std::string& name) {
-  while (!agreed.needs_restart()) std::this_thread::sleep_for(std::chrono::seconds(1));
-  log("restarting", "{} starts again, since the agreed cluster file lacks a node that it knew", name);
-  std::error_code unknown;
-  const Path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
+  while (!agreed.needs_restart()) std::this_thread::sleep_for(std::chrono::milliseconds(250));
+  log("restarting", "{} starts again, since it began on a cluster file that is not the agreed one", name);
   ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  ::execl(program.c_str(), program.c_str(), "node", "--cluster", file.c_str(), "--name", name.c_str(),
-          nullptr);
+  const sigset_t signals = stop_signals();
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  // This very program, even if an upgrade has replaced its file.
+  ::execl("/proc/self/exe", program_invocation_name, "node", "--cluster", file.c_str(), "--name",
+          name.c_str(), nullptr);
   std::_Exit(1);
 }
 
@@ -145,7 +146,8 @@ const Command command([](CLI::App& program) {
   const auto name = std::make_shared<std::string>();
   node.add_option("--name", *name, "The node's name in the cluster file")->required()->type_name("NAME");
   node.callback([=] {
-    ClusterClient::report_obstacle = nullptr;  // the log has it already, and not once a request
+    ClusterClient::report_obstacle = nullptr;             // the log has it already, and not once a request
+    ::prctl(PR_SET_NAME, program_invocation_short_name);  // a restart has made it "exe"
     const ClusterFile file = load_cluster();
     const NodeId id = file.find_node(*name);
     prepare_process(file);

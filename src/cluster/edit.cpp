@@ -135,8 +135,7 @@ void find_quorum(Pulled& pulled, const std::vector<NodeId>& keepers, const Leewa
   ConfigVoters voters = pulled.voters(pulled, keepers);
   voters.lost = leeway.lost;
   KeeperAnswers catalogs;
-  const bool needs_no_catalog = voters.are_all() || (pulled.is_moving && voters.are_most());
-  if (!needs_no_catalog) {
+  if (!voters.are_all()) {
     ClusterClient client(pulled.route);
     catalogs = ask_keepers(client, voters.present);
     if (catalogs.empty()) return;
@@ -452,9 +451,12 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, c
     pb::ConfigBundle next = proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change);
     const ClusterFile& cluster = proposal.last;
     check_changed_tls(cluster, next);
+    // Nodes that wait for the edit cannot yet say what they may have forgotten. So they run it unconfirmed.
+    const bool starts_nodes =
+        terms.sends_edit && pulled.is_moving && pulled.voters(pulled, cluster.keepers).are_most();
     if (pulled.is_quorum) {
       next.set_confirmed(revision);
-    } else if (terms.consent == Consent::kOfQuorum) {
+    } else if (terms.consent == Consent::kOfQuorum && !starts_nodes) {
       if (finds_leader(pulled, leeway)) continue;
       fail(Fault::kUnreachable, "too few keepers answer, so {}: {}",
            offered.empty() ? "the cluster has not been changed"
@@ -540,6 +542,20 @@ Edited change_cluster(const Path& path, const ConfigChange& change, const Terms&
       release_former_keepers(path);
   }
   return push_config(path);
+}
+
+// The nodes that have waited for a move are starting now.
+Edited confirm_move(const Path& path) {
+  for (const int64_t deadline_ms = steady_ms() + kLeaderMs;; pause_for_rivals()) {
+    const Pulled pulled = pull(path);
+    if (pulled.is_quorum) return change_cluster(path, [](ClusterFile&, Secrets&) {}, {});
+    if (steady_ms() > deadline_ms)
+      fail(Fault::kUnreachable,
+           "the nodes that answer run the edit, but it gives way to any change that only an absent keeper "
+           "has: "
+           "{}, and run this again",
+           advise_on_absent(pulled, ClusterFile::load(path)));
+  }
 }
 
 }  // namespace
@@ -650,7 +666,8 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
     if (can_mend_certificate(cluster, secrets, authority_key))
       issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
   };
-  return {change_cluster(path, mend_certificate, {.sends_edit = true}), true};
+  const Edited edited = change_cluster(path, mend_certificate, {.sends_edit = true});
+  return {edited.bundle.confirmed() == edited.bundle.revision() ? edited : confirm_move(path), true};
 }
 
 }  // namespace prefixsort

@@ -4,6 +4,7 @@
 #include "catalog/config/tokens.h"
 #include "cluster/edit.h"
 #include "cluster/secrets.h"
+#include "http/http_error.h"
 #include "http/read_response.h"
 #include "protocol/names.h"
 
@@ -12,8 +13,15 @@ namespace {
 
 constexpr size_t kMostGrantsBytes = 64 << 10;  // every node holds several copies of the bundle
 
-Edited edit_grants(const ClusterFile& cluster, const std::function<void(Grants&)>& change) {
+// The client's token is judged by the very secrets that are changed, since a rotation may begin at any time.
+Edited edit_grants(const ClusterFile& cluster, const std::optional<std::string>& shown,
+                   const std::function<void(Grants&)>& change) {
   return edit_secrets(cluster, [&](Secrets& secrets) {
+    pb::ConfigBundle base;
+    base.mutable_secrets()->insert(secrets.begin(), secrets.end());
+    if (shown && hash_of_token(*shown) != hash_of_token(latest_token(base)))
+      throw HttpError(
+          403, "this token is being rotated out, so it cannot create or revoke others: use the new one");
     Grants grants = parse_grants(secrets[kGrantsName]);
     change(grants);
     secrets[kGrantsName] = format_grants(grants);
@@ -44,7 +52,7 @@ void create(const ApiCall& call) {
   }
   grant.right = parse_right(right);
   const Gateway::Slot turn = call.gateway.take_turn();
-  const std::string token = grant_token(call.client.cluster(), grant);
+  const std::string token = grant_token(call.client.cluster(), grant, call.connection.request().token());
   Json answer = grant.to_json();
   answer["token"] = token;
   call.answer(answer, 201);
@@ -57,13 +65,13 @@ void list(const ApiCall& call) {
 // It takes no turn, since the token's own transfers may have them all.
 void revoke(const ApiCall& call) {
   call.refuse_fields();
-  revoke_token(call.client.cluster(), call.names[0]);
+  revoke_token(call.client.cluster(), call.names[0], call.connection.request().token());
   call.answer({{"revoked", call.names[0]}});
 }
 
 }  // namespace
 
-std::string grant_token(const ClusterFile& cluster, Grant& grant) {
+std::string grant_token(const ClusterFile& cluster, Grant& grant, const std::optional<std::string>& shown) {
   std::string token = create_token(identity_of(tokens_of(cluster)().at(0)));
   token.pop_back();  // its LF
   const std::string hash = hash_of_token(token);
@@ -73,7 +81,7 @@ std::string grant_token(const ClusterFile& cluster, Grant& grant) {
     fail(Fault::kUsage, "a token's name may have up to 100 characters of printable ASCII, but no slash");
   for (const std::string& table : grant.tables) check_name("table", table);
   grant.created_unix_ms = unix_ms();
-  edit_grants(cluster, [&](Grants& grants) {
+  edit_grants(cluster, shown, [&](Grants& grants) {
     grants.erase(hash);  // of an earlier try
     for (const auto& [other_hash, other] : grants)
       if (other.name == grant.name)
@@ -83,9 +91,10 @@ std::string grant_token(const ClusterFile& cluster, Grant& grant) {
   return token;
 }
 
-void revoke_token(const ClusterFile& cluster, const std::string& name) {
+void revoke_token(const ClusterFile& cluster, const std::string& name,
+                  const std::optional<std::string>& shown) {
   bool was_there = false;
-  const Edited edited = edit_grants(cluster, [&](Grants& grants) {
+  const Edited edited = edit_grants(cluster, shown, [&](Grants& grants) {
     was_there |= std::erase_if(grants, [&](const auto& entry) { return entry.second.name == name; }) > 0;
   });
   if (!has_reached_all(edited)) outlast_leases(edited);

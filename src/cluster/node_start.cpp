@@ -25,13 +25,9 @@ std::optional<ClusterFile> find_proposed_move(const AgreedConfig& agreed, NodeId
   return stays ? std::nullopt : std::optional(file);
 }
 
-void await_agreement(AgreedConfig& agreed, NodeId self, const ClusterFile& proposed) {
-  check_moved_nodes(*agreed.cluster(), proposed, self);
-  const std::string advice = fmt::format(
-      "{} waits, since an edit of its cluster file moves it: run `prefixsort cluster sync` from the edited "
-      "folder, or install the folder of a new `prefixsort cluster init`",
-      proposed.nodes[self].name);
-  log("edit_not_agreed", "{}", advice);
+// Answers only exchanges of bundles, at the node's address in `proposed`, for as long as it `waits`.
+void listen_while(AgreedConfig& agreed, NodeId self, const ClusterFile& proposed, const std::string& advice,
+                  const std::function<bool(ConfigSync&)>& waits) {
   std::optional<ConfigSync> sync;  // outlives the network's thread
   Network network({.self = {self, random_id()},
                    .listen = proposed.nodes[self].address,
@@ -53,11 +49,33 @@ void await_agreement(AgreedConfig& agreed, NodeId self, const ClusterFile& propo
       return hint.SerializeAsString();
     });
   });
-  for (bool waits = true; waits;) {
+  for (bool goes_on = true; goes_on;) {
     sync->catch_up();
-    waits = find_proposed_move(agreed, self).has_value();
+    goes_on = waits(*sync);
     std::this_thread::sleep_for(std::chrono::milliseconds(500));  // in which the command ends, too
   }
+}
+
+void await_agreement(AgreedConfig& agreed, NodeId self, const ClusterFile& proposed) {
+  check_moved_nodes(*agreed.cluster(), proposed, self);
+  const std::string advice = fmt::format(
+      "{} waits, since an edit of its cluster file moves it: run `prefixsort cluster sync` from the edited "
+      "folder, or install the folder of a new `prefixsort cluster init`",
+      proposed.nodes[self].name);
+  log("edit_not_agreed", "{}", advice);
+  listen_while(agreed, self, proposed, advice,
+               [&](ConfigSync&) { return find_proposed_move(agreed, self).has_value(); });
+}
+
+void await_secrets(AgreedConfig& agreed, NodeId self, const ClusterFile& later) {
+  const std::string advice = fmt::format(
+      "{} has missed the beginning of a rotation, and waits for the keepers to call it at {}: if they "
+      "cannot, "
+      "copy the cluster's current folder to its host, and restart it",
+      later.nodes[self].name, later.nodes[self].address);
+  log("secrets_awaited", "{}", advice);
+  listen_while(agreed, self, later, advice,
+               [&](ConfigSync& sync) { return sync.find_withheld_file() == later; });
 }
 
 }  // namespace
@@ -65,7 +83,9 @@ void await_agreement(AgreedConfig& agreed, NodeId self, const ClusterFile& propo
 void settle_config(AgreedConfig& agreed, NodeId self) {
   if (!agreed.cluster()->local) {
     ClusterClient client(*agreed.cluster());
-    ConfigSync(agreed, client.network(), self).catch_up();
+    ConfigSync sync(agreed, client.network(), self);
+    for (sync.catch_up(); const auto later = sync.find_withheld_file(); sync.catch_up())
+      await_secrets(agreed, self, *later);
     if (const auto proposed = find_proposed_move(agreed, self)) await_agreement(agreed, self, *proposed);
     const auto state = agreed.get();
     if (!is_from_command(state->bundle)) check_moved_nodes({}, state->cluster, self);

@@ -100,10 +100,6 @@ bool Gateway::await_current_tokens() const {
 
 void Gateway::check_clock() { witness_.compare(*agreed_.cluster(), *client()->lines()); }
 
-bool Gateway::has_latest_token(const RequestHead& request) const {
-  return is_token(request.token(), {latest_token(agreed_.get()->bundle)});
-}
-
 // The cluster file changes when nodes are added or drained.
 std::shared_ptr<ClusterClient> Gateway::client() {
   const std::lock_guard lock(mutex_);

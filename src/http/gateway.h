@@ -30,7 +30,6 @@ class Gateway {
   bool await_current_tokens() const;
   // Call it before a request relies on any lease.
   void check_clock();
-  bool has_latest_token(const RequestHead& request) const;
 
   std::shared_ptr<ClusterClient> client();
   // Drops what has gone unused. True once there is no client left.

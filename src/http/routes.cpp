@@ -171,10 +171,6 @@ void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConne
     if (shown && !is_sure()) throw HttpError(503, kNoLeaseMessage);
     const std::shared_ptr<const Grant> grant = gateway.access_of(request);
     if (!grant) throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
-    // What it made would outlast the rotation.
-    if (grant->right == Right::kAll && !request.is_read() && target.match("/v1/tokens") &&
-        !gateway.has_latest_token(request))
-      throw HttpError(403, "this token is being rotated out, so it cannot create others: use the new one");
     on_authorized();
     connection.go_on_while([&] { return is_sure() && gateway.access_of(request); });
     route(gateway, routes, connection, target, *grant);

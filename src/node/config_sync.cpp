@@ -106,7 +106,7 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer, NodeId 
       require_whole(offer.bundle());
       *claim.mutable_accepted() = offer.bundle();
     }
-    claim = grant_claim(own->cluster, claim);
+    claim = agreed_.grant_claim(claim);
     // Since then, release 0.6.0 may have made changes, or a new cluster's folder been copied over this one.
     if (claim.accepted().revision() <= own->bundle.revision() ||
         identity_of(claim.accepted()) != identity_of(own->bundle))
@@ -149,6 +149,7 @@ void ConfigSync::weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally&
   tally.answers += votes ? 1 : 0;
   consider(answer);
   const auto own = agreed_.get();
+  if (!has_files(answer) && prevails(answer, own->bundle)) withholder_ = peer;
   const bool is_ahead = prevails(own_offer(false), answer.bundle());
   if (is_ahead)
     network_.call(peer, request_of(with_proofs(own_offer(true), own->tokens)).SerializeAsString(),
@@ -197,7 +198,24 @@ bool ConfigSync::renew(const Ids& peers, int64_t timeout_ms) {
 void ConfigSync::catch_up() {
   const auto cluster = agreed_.cluster();
   if (cluster->local) return agreed_.follow_files();
+  send_to_laggard();
+  withholder_ = kNoNode;
   renew({cluster->keepers.begin(), cluster->keepers.end()}, kAnswerMs);
+}
+
+std::optional<ClusterFile> ConfigSync::find_withheld_file() try {
+  if (withholder_ == kNoNode) return std::nullopt;
+  pb::ConfigExchange question;
+  question.mutable_claim()->set_revision(0);
+  const auto answer =
+      call<pb::ConfigExchange>(network_, withholder_, request_of(question), {.timeout_ms = kAnswerMs});
+  const auto own = agreed_.get();
+  if (answer.bundle().cluster_file() == own->bundle.cluster_file()) return std::nullopt;
+  const ClusterFile file = ClusterFile::parse(own->cluster.path, answer.bundle().cluster_file());
+  return self_ < file.nodes.size() ? std::optional(file) : std::nullopt;
+} catch (const Error& error) {
+  log("cluster_file_not_shared", "{}", error.what());
+  return std::nullopt;
 }
 
 void ConfigSync::step(const Office& office) {

@@ -26,6 +26,9 @@ class ConfigSync {
 
   // Asks the keepers. Returns once most have answered, or after two seconds.
   void catch_up();
+  // After that: the later cluster file of a keeper that sends its bundle only to this node's address, since
+  // this node has missed the beginning of a rotation.
+  std::optional<ClusterFile> find_withheld_file();
   // Whether most keepers have answered lately, but not with the bundle that this node runs.
   bool is_disputed() const { return is_disputed_ || agreed_.is_shut_out(); }
 
@@ -62,6 +65,7 @@ class ConfigSync {
   std::mutex laggards_mutex_;
   std::map<NodeId, std::string> laggards_;  // nodes that lack the latest token, and one that they have
   int64_t doubted_ms_ = INT64_MIN;          // the last doubt of the clock that has hastened a step
+  NodeId withholder_ = kNoNode;             // who last named a later bundle without sending it
   NodeId informant_ = kNoNode;              // who last passed on a lease
 };
 

@@ -1,6 +1,8 @@
 // In a node's data folder:
 //
 //   agreed/bundle     one RememberedConfig of membership.proto
+//   agreed/claim      a ConfigClaim for which the host's folder had no room
+//   agreed/identity   that of `agreed` itself (see file_identity.h), only if the host's folder is read-only
 //   agreed/secrets/   the secrets as files, only if the host's folder is read-only
 #include "catalog/config/agreed_config.h"
 
@@ -18,13 +20,17 @@
 #include "catalog/boot_clock.h"
 #include "catalog/config/reloading.h"
 #include "catalog/config/tokens.h"
+#include "catalog/file_identity.h"
 #include "catalog/founding.h"
+#include "catalog/number_file.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr const char* kMemoryName = "agreed/bundle";
+constexpr const char* kSpareClaimName = "agreed/claim";
+constexpr const char* kIdentityName = "agreed/identity";
 
 uint64_t mark_of_token(const pb::ConfigBundle& bundle) {
   return checksum(tokens_in(bundle, kTokenName).at(0));
@@ -56,14 +62,56 @@ bool has_secrets_of(const ClusterFile& cluster, const pb::ConfigBundle& bundle) 
 }
 
 // The other folder has the bundle too, and so have the keepers.
-void try_storing(const std::function<void()>& store) try { store(); } catch (const std::exception& error) {
+bool try_storing(const std::function<void()>& store) try {
+  store();
+  return true;
+} catch (const std::exception& error) {
   log("cluster_file_not_stored", "{}", error.what());
+  return false;
+}
+
+// Whether the node must start again to go by `later`. One whose address has changed stops instead.
+bool changes_start(const ClusterFile& earlier, const ClusterFile& later, NodeId self) {
+  const auto settings = [&](const ClusterFile& file) {
+    return std::tie(file.nodes.at(self).dir, file.nodes.at(self).http_address, file.memory_bytes,
+                    file.input_roots, file.output_roots);
+  };
+  return earlier.nodes.at(self).address == later.nodes.at(self).address &&
+         (settings(earlier) != settings(later) || (later.names_threads && earlier.threads != later.threads));
+}
+
+std::string identity_text(const Path& identity_file) {
+  return number_file_text(file_identity(File::open(identity_file.parent_path())));
+}
+
+bool is_copy(const Path& data_folder) {
+  const Path path = data_folder / kIdentityName;
+  return exists(path) && read_file(path) != identity_text(path);
+}
+
+// A backup cannot know which tokens have been revoked since. The result is the same on all nodes, and ranks
+// just below the original, so any host that has kept that one, or a later one, brings its tokens back.
+pb::ConfigBundle without_grants(const pb::ConfigBundle& restored, const Path& cluster_path) {
+  Secrets secrets(restored.secrets().begin(), restored.secrets().end());
+  if (restored.confirmed() == 0 || parse_grants(secrets[kGrantsName]).empty()) return restored;
+  log("tokens_in_doubt",
+      "the data folder is a copy, and {} is older still, so created tokens are valid only if another host "
+      "has "
+      "kept their list: otherwise create them again",
+      cluster_path.parent_path().string());
+  secrets[kGrantsName] = format_grants({});
+  pb::ConfigBundle bundle = next_bundle(restored, restored.cluster_file(),
+                                        ClusterFile::parse(cluster_path, restored.cluster_file()), secrets);
+  bundle.set_confirmed(restored.confirmed() - 1);
+  *bundle.mutable_former_keepers() = restored.former_keepers();
+  return bundle;
 }
 
 }  // namespace
 
 AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
     : file_(std::move(file)),
+      self_(self),
       data_folder_(file_.nodes.at(self).dir),
       secrets_(file_.local || ::access(file_.secrets.c_str(), W_OK) == 0 ? file_.secrets
                                                                          : data_folder_ / "agreed/secrets") {
@@ -73,6 +121,9 @@ AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
     follow_files();
     return;
   }
+  if (const Path path = data_folder_ / kSpareClaimName;
+      exists(path) && !spare_claim_.ParseFromString(read_file(path)))
+    spare_claim_.Clear();
   const pb::ConfigBundle first = choose_first();
   follow(first);
   remember(first);
@@ -95,8 +146,10 @@ pb::ConfigBundle AgreedConfig::choose_first() {
   }
   known_tokens_.insert(memory.known_tokens().begin(), memory.known_tokens().end());
   try {
-    if (const ConfigFolder folder(file_.path); replaces(folder.bundle(), memory.bundle()))
-      return folder.bundle();
+    const ConfigFolder folder(file_.path);
+    if (replaces(folder.bundle(), memory.bundle())) return folder.bundle();
+    if (outranks(memory.bundle(), folder.bundle()) && is_copy(data_folder_))
+      *memory.mutable_bundle() = without_grants(memory.bundle(), file_.path);
   } catch (const std::exception& error) {
     log("cluster_file_ignored", "{}", error.what());
   }
@@ -137,6 +190,8 @@ void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
          bundle.revision(), file_.path.string());
   }
   if (has_pinned_nodes_ && !file_.local) {
+    // Until its first lease, nothing has shown that the node began on the agreed file.
+    if (lease_end_ms_ == 0 && changes_start(*cluster(), next.cluster, self_)) needs_restart_ = true;
     next.cluster.input_roots = cluster()->input_roots;
     next.cluster.output_roots = cluster()->output_roots;
   }
@@ -151,8 +206,7 @@ void AgreedConfig::cache(const pb::ConfigBundle& bundle) const {
   if (ConfigFolder folder(file_.path); !replaces(folder.bundle(), bundle)) folder.cache(bundle);
 }
 
-void AgreedConfig::remember(const pb::ConfigBundle& bundle) {
-  constexpr std::chrono::seconds kDiskPatience{2};
+bool AgreedConfig::remember(const pb::ConfigBundle& bundle) {
   invariant(is_intact(bundle), "only a whole bundle is remembered");
   known_tokens_.insert(mark_of_token(bundle));
   pb::RememberedConfig memory;
@@ -162,22 +216,28 @@ void AgreedConfig::remember(const pb::ConfigBundle& bundle) {
     make_folder(path.parent_path());
     write_if_changed(path, bytes);
   };
-  if (is_folder_read_only()) {
-    write();
-    return write_secrets(secrets_, bundle);
-  }
-  if (has_foreign_folder_) return;
-  // A data disk that hangs or has failed must not keep the node from being drained.
-  const auto task = std::make_shared<std::packaged_task<void()>>([write] {
+  if (!is_folder_read_only()) return store_in_time(write);
+  write();
+  write_secrets(secrets_, bundle);
+  const Path identity = data_folder_ / kIdentityName;
+  try_storing([&] { write_if_changed(identity, identity_text(identity)); });
+  return true;
+}
+
+// A data disk that hangs or has failed must not keep the node from being drained.
+bool AgreedConfig::store_in_time(const std::function<void()>& write) {
+  constexpr std::chrono::seconds kDiskPatience{2};
+  if (has_foreign_folder_) return false;
+  const auto task = std::make_shared<std::packaged_task<bool()>>([write] {
     // This thread is older than the one that waits for the node's signals.
     sigset_t all;
     sigfillset(&all);
     ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    try_storing(write);
+    return try_storing(write);
   });
-  const std::future<void> done = task->get_future();
+  std::future<bool> done = task->get_future();
   writer_.post([task] { (*task)(); });
-  done.wait_for(kDiskPatience);
+  return done.wait_for(kDiskPatience) == std::future_status::ready && done.get();
 }
 
 void AgreedConfig::take(const pb::ConfigBundle& bundle) {
@@ -185,13 +245,43 @@ void AgreedConfig::take(const pb::ConfigBundle& bundle) {
   require_whole(bundle);
   try {
     cache(bundle);
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
     follow(bundle);
-    remember(bundle);
-    throw;
+    if (!remember(bundle) || fault_of(error) != Fault::kDisk || !has_secrets_of(file_, bundle)) throw;
+    return log("cluster_file_not_stored", "{}", error.what());
   }
   follow(bundle);
   remember(bundle);
+}
+
+pb::ConfigClaim AgreedConfig::grant_claim(const pb::ConfigClaim& wanted) {
+  const File lock = lock_folder(file_.path.parent_path());
+  const Path path = secrets_ / "claim";
+  pb::ConfigClaim granted;
+  if (exists(path) && !granted.ParseFromString(read_file(path)))
+    fail(Fault::kCorrupt, "{} is damaged: delete it, and run `prefixsort cluster sync`", path.string());
+  const auto age = [](const pb::ConfigClaim& claim) {
+    return std::pair(claim.revision(), claim.accepted().revision());
+  };
+  if (age(spare_claim_) > age(granted)) granted = spare_claim_;
+  const bool accepts = wanted.has_accepted() && wanted.command() == granted.command();
+  if (wanted.revision() <= granted.revision() && !accepts) return granted;
+  granted.set_revision(wanted.revision());
+  granted.set_command(wanted.command());
+  if (wanted.has_accepted()) *granted.mutable_accepted() = wanted.accepted();
+  try {
+    write_for_owner(path, granted.SerializeAsString());
+  } catch (const Error& error) {
+    // New secrets are of no use in the data folder alone.
+    if (error.fault() != Fault::kDisk ||
+        (wanted.has_accepted() && !has_secrets_of(file_, wanted.accepted())) ||
+        !store_in_time([spare = data_folder_ / kSpareClaimName, bytes = granted.SerializeAsString()] {
+          write_for_owner(spare, bytes);
+        }))
+      throw;
+    spare_claim_ = granted;
+  }
+  return granted;
 }
 
 void AgreedConfig::follow_files() {
@@ -223,7 +313,7 @@ void AgreedConfig::follow_files() {
 }
 
 int64_t AgreedConfig::current_ms() const {
-  return is_shut_out_ ? 0 : std::max<int64_t>(0, lease_end_ms_ - boot_ms());
+  return is_shut_out_ || needs_restart_ ? 0 : std::max<int64_t>(0, lease_end_ms_ - boot_ms());
 }
 
 bool AgreedConfig::is_in_doubt() const { return renewed_ms_ <= clock_doubted_ms; }

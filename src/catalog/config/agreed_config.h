@@ -33,15 +33,20 @@ class AgreedConfig {
   std::shared_ptr<const State> get() const;
   std::shared_ptr<const ClusterFile> cluster() const;
 
-  // Runs this bundle from now on, and stores it in both folders. Throws if it cannot be stored where etcd
-  // reads the secrets, but runs it even then. Callers take turns.
+  // Runs this bundle from now on, and stores it in both folders. Throws if neither has room, or if new
+  // secrets cannot be stored where etcd reads them, but runs it even then. Callers take turns, also with the
+  // next.
   void take(const pb::ConfigBundle& bundle);
+  // Records the claim, unless another command has claimed that revision or a later one. The last accepted
+  // bundle stays unless the claim has one. Returns the claim that stands.
+  pb::ConfigClaim grant_claim(const pb::ConfigClaim& wanted);
   // For a local cluster: reads the folder again if it has changed. Logs and ignores a wrong one. Renews the
   // lease unless it cannot be read.
   void follow_files();
   // From now on a bundle that drops nodes is only stored, since their ids are in use. On real hosts the roots
   // stay as they are, too.
   void pin_nodes() { has_pinned_nodes_ = true; }
+  // After such a bundle, or if the node proves to have started with outdated settings. It then has no lease.
   bool needs_restart() const { return needs_restart_; }
 
   // What is left of the lease.
@@ -61,14 +66,18 @@ class AgreedConfig {
   pb::ConfigBundle choose_first();
   void follow(const pb::ConfigBundle& bundle);
   void cache(const pb::ConfigBundle& bundle) const;
-  void remember(const pb::ConfigBundle& bundle);
+  // These return whether the data folder has it.
+  bool remember(const pb::ConfigBundle& bundle);
+  bool store_in_time(const std::function<void()>& write);
   bool is_folder_read_only() const { return secrets_ != file_.secrets; }
 
   const ClusterFile file_;
+  const NodeId self_;
   const Path data_folder_;
   const Path secrets_;  // where etcd and HTTPS read the certificates
   std::set<uint64_t> known_tokens_;
   bool has_foreign_folder_ = false;
+  pb::ConfigClaim spare_claim_;  // as in the data folder
   std::atomic<bool> has_pinned_nodes_ = false;
   std::atomic<bool> needs_restart_ = false;
   std::atomic<int64_t> lease_end_ms_ = 0;

@@ -275,19 +275,6 @@ std::optional<Path> ConfigFolder::take_unsent_edit() const {
   return kept;
 }
 
-pb::ConfigClaim grant_claim(const ClusterFile& cluster, const pb::ConfigClaim& wanted) {
-  const File lock = lock_folder(cluster.path.parent_path());
-  const Path path = cluster.secrets / "claim";
-  pb::ConfigClaim granted = read_message<pb::ConfigClaim>(path).value_or(pb::ConfigClaim());
-  const bool accepts = wanted.has_accepted() && wanted.command() == granted.command();
-  if (wanted.revision() <= granted.revision() && !accepts) return granted;
-  granted.set_revision(wanted.revision());
-  granted.set_command(wanted.command());
-  if (wanted.has_accepted()) *granted.mutable_accepted() = wanted.accepted();
-  write_for_owner(path, granted.SerializeAsString());
-  return granted;
-}
-
 void record_creation(const ClusterFile& cluster) {
   pb::ConfigBundle record;
   if (cluster.local) {

@@ -79,9 +79,6 @@ class ConfigFolder {
 // Gives a new cluster's folder a record without a bundle, so that it may be edited before the first start,
 // and replaces the record of any folder that it is copied over. A local cluster's has its first bundle.
 void record_creation(const ClusterFile& cluster);
-// Records the claim, unless another command has claimed that revision or a later one. The last accepted
-// bundle stays unless the claim has one. Returns the claim that stands.
-pb::ConfigClaim grant_claim(const ClusterFile& cluster, const pb::ConfigClaim& wanted);
 void write_if_changed(const Path& path, const std::string& bytes, unsigned mode = 0600);
 void write_secrets(const Path& folder, const pb::ConfigBundle& bundle);
 // The cluster file, the secrets and their record.
