@@ -85,11 +85,35 @@ class SpanWriter {
 
   // Nothing if they take most of its keys away, or any in a backup from scratch.
   std::optional<pb::BackupSpan> write_changes(const pb::BackupSpan& before) {
+    if (step_.has_table_before() && before.segments() == hash_of_segments(step_.table_before())) {
+      try {
+        return write_piece(before, std::bind_front(&SpanWriter::compare_with_version, this));
+      } catch (const VersionUnreadable&) {
+        place_.check();
+      }
+    }
+    return write_piece(before, [&](const TableChanges::Take& take) { compare_with_chain(before, take); });
+  }
+
+  // A table's splitters are starts of keys that it once had. Empty if this one shows at most one byte more
+  // than the span's first key does.
+  std::string plain_start() {
+    StoredKeys keys(table_, bounds_);
+    if (!keys.next()) return {};
+    const size_t shared = common_prefix(std::string_view(bounds_.from), keys.entry().key);
+    return std::string(keys.entry().key.substr(0, bounds_.from.size() > shared + 1 ? shared + 1 : 0));
+  }
+
+ private:
+  struct VersionUnreadable : std::exception {};
+
+  std::optional<pb::BackupSpan> write_piece(
+      const pb::BackupSpan& before, const std::function<void(const TableChanges::Take&)>& read_changes) {
     pb::BackupSpan span = before;
     KeyFileWriter out = start_piece(model_of(place_, span));
     Totals totals = to_totals(span.totals());
     std::optional<std::string> last;
-    read_changes(before, [&](const KeyChange& change) {
+    read_changes([&](const KeyChange& change) {
       const auto [key, copies] = change;
       if (copies == 0) return;
       out.add({key, static_cast<uint32_t>(last ? common_prefix(*last, key) : 0), count_of_change(copies)});
@@ -106,21 +130,19 @@ class SpanWriter {
     return span;
   }
 
-  // A table's splitters are starts of keys that it once had. Empty if this one shows at most one byte more
-  // than the span's first key does.
-  std::string plain_start() {
-    StoredKeys keys(table_, bounds_);
-    if (!keys.next()) return {};
-    const size_t shared = common_prefix(std::string_view(bounds_.from), keys.entry().key);
-    return std::string(keys.entry().key.substr(0, bounds_.from.size() > shared + 1 ? shared + 1 : 0));
+  // The chain has the same keys as the old version, so a lost range is not worth waiting for.
+  void compare_with_version(const TableChanges::Take& take) const try {
+    const auto watcher = [&](ReadStep next) {
+      place_.check();
+      if (next == ReadStep::kAwaitLostRange) fail(Fault::kUnreachable, "a range is lost");
+    };
+    TableChanges(host_.client, step_.table_before(), step_.table(), watcher).read(take, bounds_);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable) throw;
+    throw VersionUnreadable();
   }
 
- private:
-  void read_changes(const pb::BackupSpan& span, const TableChanges::Take& take) {
-    if (step_.has_table_before() && span.segments() == hash_of_segments(step_.table_before())) {
-      const auto watcher = [&](ReadStep) { place_.check(); };
-      return TableChanges(host_.client, step_.table_before(), step_.table(), watcher).read(take, bounds_);
-    }
+  void compare_with_chain(const pb::BackupSpan& span, const TableChanges::Take& take) {
     std::shared_ptr<void> turn;
     Chain chain(place_, span);
     const KeyFile& first_piece = fetch(chain);
