@@ -1,6 +1,7 @@
 #include "backup/steps.h"
 
 #include "backup/index.h"
+#include "client/exporting/output_roots.h"
 #include "client/exporting/shared_export.h"
 #include "client/status.h"
 
@@ -15,8 +16,13 @@ unsigned slots_of(ClusterClient& client) {
 
 bool warns(const std::string& reply) { return !parse<pb::BackupReply>(reply).warning().empty(); }
 
-uint64_t number_in(const std::string& reply) {
-  return newest_backup(parse<pb::BackupReply>(reply).index()).number();
+pb::Backup newest_in(const std::string& reply) {
+  return newest_backup(parse<pb::BackupReply>(reply).index());
+}
+
+// Numbers begin again at each place. Release 0.8.0 stored no series.
+bool may_follow(const pb::Backup& later, const pb::Backup& earlier) {
+  return later.number() > earlier.number() && (earlier.series() == 0 || later.series() == earlier.series());
 }
 
 }  // namespace
@@ -50,24 +56,51 @@ pb::BackupIndex BackupSteps::find_newest() {
   step.set_list(true);
   work.admit_by({request(), [](NodeId, const std::string&) { return true; }}, {.all_answer = true});
   pb::BackupIndex index;
-  pb::BackupReply damaged;
+  std::map<NodeId, pb::Backup> last_seen;
+  std::map<uint64_t, std::string> damage;  // by the number of the index
   std::optional<Error> error;
-  for (const Reply& reply : work.test_replies()) {
-    if (reply.error) {
-      if (!error || error->fault() == Fault::kUnreachable) error = reply.error;
+  const auto rank = [](const pb::BackupIndex& one) {
+    return std::pair(newest_backup(one).unix_ms(), newest_backup(one).number());
+  };
+  const std::vector<Reply> replies = work.test_replies();
+  for (NodeId node = 0; node < replies.size(); ++node) {
+    if (replies[node].error) {
+      if (!error || error->fault() == Fault::kUnreachable) error = replies[node].error;
       continue;
     }
-    const auto seen = parse<pb::BackupReply>(reply.body);
-    if (seen.damaged_index() > damaged.damaged_index()) damaged = seen;
-    if (newest_backup(seen.index()).number() > newest_backup(index).number()) index = seen.index();
+    const auto seen = parse<pb::BackupReply>(replies[node].body);
+    if (seen.damaged_index() != 0) damage[seen.damaged_index()] = seen.warning();
+    if (seen.index().backups().empty()) continue;
+    if (last_seen.empty() || rank(seen.index()) > rank(index)) index = seen.index();
+    last_seen[node] = newest_backup(seen.index());
   }
-  const uint64_t number = newest_backup(index).number();
-  if (damaged.damaged_index() > number) throw Error(Fault::kCorrupt, damaged.warning());
-  if (error && !are_most_witnesses(number > 0)) throw Error(*error);
-  if (step.restores())
-    work.admit_by({request(), [=](NodeId, const std::string& body) { return number_in(body) >= number; }},
-                  {});
+  // An index that no node can read has no date, so it may be the newest.
+  for (const pb::Backup& last : last_seen | std::views::values) damage.erase(last.number());
+  if (!damage.empty()) throw Error(Fault::kCorrupt, damage.rbegin()->second);
+  if (error && !are_most_witnesses(!last_seen.empty())) throw Error(*error);
+  if (step.restores() && !last_seen.empty()) admit_readers(newest_backup(index), last_seen);
   return index;
+}
+
+// A date is that of some client's clock, so nothing else that is known may speak against it.
+void BackupSteps::admit_readers(const pb::Backup& newest, const std::map<NodeId, pb::Backup>& last_seen) {
+  std::set<NodeId> readers;
+  for (const auto& [node, last] : last_seen)
+    if (last.id() == newest.id()) readers.insert(node);
+  for (const auto& [node, last] : last_seen) {
+    if (may_follow(last, newest))
+      fail(Fault::kFailed,
+           "in {}, {} sees backup {}, but {} sees backup {} with a later date; check their mounts or "
+           "endpoints",
+           step.place(), work.client().node_name(node), last.number(),
+           work.client().node_name(*readers.begin()), newest.number());
+  }
+  rule_out_old_root(work, readers, Path(step.place()) / BackupPlace::kFiles);
+  const auto sees_it = [newest](NodeId, const std::string& body) {
+    const pb::Backup last = newest_in(body);
+    return last.id() == newest.id() || may_follow(last, newest);
+  };
+  work.admit_by({request(), sees_it}, {});
 }
 
 // While the right server is away, only machines with an old mount answer. So those that find backups, if
@@ -79,7 +112,7 @@ bool BackupSteps::are_most_witnesses(bool has_backups) const {
   std::set<std::string> witnesses;
   for (NodeId node = 0; node < replies.size(); ++node) {
     if (replies[node].error && !cluster.nodes[node].drained) silent.insert(cluster.nodes[node].machine);
-    if (!replies[node].error && (!has_backups || number_in(replies[node].body) > 0))
+    if (!replies[node].error && (!has_backups || newest_in(replies[node].body).number() > 0))
       witnesses.insert(cluster.nodes[node].machine);
   }
   for (const std::string& machine : witnesses) silent.erase(machine);

@@ -16,8 +16,8 @@ class BackupSteps {
   void run_all(const std::map<uint64_t, NodeId>& tasks, const std::function<void(uint64_t task)>& prepare,
                const std::function<void(const pb::BackupReply&)>& take);
 
-  // For a place without an identity. A node may lack the mount, or have an old copy, so all are asked. From
-  // then on, only those that see this index or a later one get a restore's work.
+  // A node may lack the mount, or have an old one, so all are asked, and the latest date counts. From then
+  // on, only those that see this index or a later one get a restore's work.
   pb::BackupIndex find_newest();
 
   NodeWork work;
@@ -25,6 +25,7 @@ class BackupSteps {
 
  private:
   pb::Request request() const;
+  void admit_readers(const pb::Backup& newest, const std::map<NodeId, pb::Backup>& last_seen);
   bool are_most_witnesses(bool has_backups) const;
 };
 

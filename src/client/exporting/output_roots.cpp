@@ -138,6 +138,24 @@ pb::Request rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const st
   return request_to(pb::RootStep::REMOVE_MARK, step);
 }
 
+void rule_out_old_root(NodeWork& work, const std::set<NodeId>& readers, const std::string& target) {
+  pb::RootStep step;
+  step.set_target(target);
+  *step.mutable_recorded() = list_output_roots(work.client());
+  const auto has_target = [&](const pb::OutputRoot& root) { return target.starts_with(root.path()); };
+  if (std::ranges::none_of(step.recorded().roots(), has_target)) return;
+  const auto reader_that = [&](bool has_root) -> RootSurvey::Filter {
+    return [=](NodeId node, const pb::RootView& view) {
+      return readers.contains(node) && view.has_root() == has_root;
+    };
+  };
+  const RootSurvey survey(work, step, reader_that(true));
+  if (survey.nodes(reader_that(true)).empty() && !survey.nodes(reader_that(false)).empty())
+    fail(Fault::kFailed, "the output root {} lacks its file {} on {}, so it may be an old one. {}",
+         survey.root(), mark_name(find_record(step.recorded(), survey.root()).identity()),
+         survey.name_nodes(reader_that(false)), advice(survey.root()));
+}
+
 NamedRoot set_output_root(ClusterClient& client, const std::string& path, const std::string& node) {
   if (!is_s3_url(path) && !path.starts_with('/'))
     fail(Fault::kUsage, "an output root is an absolute path or an s3:// URL, not '{}'", path);

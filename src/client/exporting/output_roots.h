@@ -15,6 +15,9 @@ pb::OutputRoot admit_by_identity(NodeWork& work, const std::string& target);
 // or too few find it, and admits only nodes that do. It stays among the target's drafts, for the caller to
 // clear, as by the request that this returns.
 pb::Request rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const std::string& target);
+// For a read, which needs no identity. Throws if the target's root has one, and these nodes see a root
+// without it. The caller must admit nodes anew.
+void rule_out_old_root(NodeWork& work, const std::set<NodeId>& readers, const std::string& target);
 
 struct NamedRoot {
   pb::OutputRoot root;
