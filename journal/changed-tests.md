@@ -37,3 +37,11 @@ The first three looser tests were then restored as proposed. `faults/audited.py`
 
 On a busy machine, the set-ups of `upgrade_in_mid_sort_loses_a_file` and `leader_restart_accepts_crlf_list` each once missed the moment for their trigger, and so gave no verdict.
 They now begin again in that event only. Their triggers and verdicts are unchanged.
+
+## Set-ups that rest on chance
+
+Three full runs in a row each failed in a case's set-up or trigger, because of who led, where a copy lay or when a signal came. Such a set-up now says so with `need_luck`, and is made anew.
+A model that had not written the change read it. It found five uses that could have hidden a real failure that comes only now and then. Three now first demand that the command did not fail, and two are plain assertions again.
+
+Two triggers became narrower. `undone_drain_never_ends` pauses the waiting command during the undo, since a drain that ends before the undo is right; it still fails on 0.8.0.
+`blackout_and_new_file_fail_job` cuts the power once an input is open, so it no longer tries a cut during the listing. A sibling for that is still to be written.

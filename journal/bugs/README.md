@@ -667,6 +667,31 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
 - [A table's token took other names](table-token-takes-other-names.md)
 - [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
+- [Host rebuilt elsewhere undoes revocation](host-rebuilt-elsewhere-undoes-revocation.md)
+- [Ids outlast their ten minutes](ids-outlast-their-ten-minutes.md)
+- [Other datasets load fails cut off load](other-datasets-load-fails-cut-off-load.md)
+- [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
+- [Append drops version within keep](append-drops-version-within-keep.md)
+- [Start in rotation keeps old roots](start-in-rotation-keeps-old-roots.md)
+- [Slow request makes token in rotation](slow-request-makes-token-in-rotation.md)
+- [Bare layer deleted before repair](bare-layer-deleted-before-repair.md)
+- [Start in rotation misses move](start-in-rotation-misses-move.md)
+- [A restore took an older backup if every node had an old mount](all-old-mounts-win-restore.md)
+- [Restoring a whole cluster undoes later takedowns](cluster-restore-revives-takedowns.md)
+- [An export needs most machines](export-needs-most-machines.md)
+- [After one failed write, a keeper's notes were never written again](failed-note-is-never-written-again.md)
+- [A collision of job ids confirms a post](job-id-collision-confirms-post.md)
+- [A late S3 object was said to fail a job](late-s3-object-fails-job.md)
+- [Without hard links, a keeper with later records never caught up](later-records-need-hard-links.md)
+- [A new cluster restores from an old copy of the backups](new-cluster-restores-old-copy.md)
+- [An old job's error showed a listed key to the read-only token](old-job-error-quotes-key.md)
+- [One old mount decided which backup was restored](one-old-mount-wins-restore.md)
+- [A page behind blank lines committed as keys](page-behind-blank-lines-commits.md)
+- [A rotten old version stalled the backup of a sound one](rotten-old-version-stalls-backup.md)
+- [A repeated `cluster recover` was suspected to fail](second-recover-fails.md)
+- [Several machines that go back together serve the earlier state](several-machines-go-back.md)
+- [A source that lies commits wrong keys](source-that-lies.md)
+- [A switched link mixed two nights where machines have copies](switched-link-mixes-copies.md)
 
 ## Open, with no fix yet
 
@@ -676,13 +701,10 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Dead link fails spread lookups](dead-link-fails-spread-lookups.md)
 - [Drain stops posts until all is copied](drain-stops-posts-until-all-is-copied.md)
 - [Healed cut ends leaderless reads](healed-cut-ends-leaderless-reads.md)
-- [Host rebuilt elsewhere undoes revocation](host-rebuilt-elsewhere-undoes-revocation.md)
-- [Ids outlast their ten minutes](ids-outlast-their-ten-minutes.md)
 - [Large delete stops posts](large-delete-stops-posts.md)
 - [Long bad line is not skipped](long-bad-line-is-not-skipped.md)
 - [No rebalance under appends](no-rebalance-under-appends.md)
 - [Old foreign folder is taken over](old-foreign-folder-is-taken-over.md)
-- [Other datasets load fails cut off load](other-datasets-load-fails-cut-off-load.md)
 - [Other tables copies stop posts](other-tables-copies-stop-posts.md)
 - [Page takedown leaves its posts](page-takedown-leaves-its-posts.md)
 - [Posted digest doubles submitted capture](posted-digest-doubles-submitted-capture.md)
@@ -690,13 +712,12 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Spread reads wait for election](spread-reads-wait-for-election.md)
 - [Ten columns pass for eleven](ten-columns-pass-for-eleven.md)
 - [Upgrade passes takedown limit](upgrade-passes-takedown-limit.md)
-- [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
-- [Append drops version within keep](append-drops-version-within-keep.md)
 - [Restored view takedown drops keys](restored-view-takedown-drops-keys.md)
-- [Start in rotation keeps old roots](start-in-rotation-keeps-old-roots.md)
 - [Half closed post gets no answer](half-closed-post-gets-no-answer.md)
 - [Many takedowns break restores bound](many-takedowns-break-restores-bound.md)
-- [Slow request makes token in rotation](slow-request-makes-token-in-rotation.md)
 - [Lost rack stops neighbours lookups](lost-rack-stops-neighbours-lookups.md)
-- [Bare layer deleted before repair](bare-layer-deleted-before-repair.md)
-- [Start in rotation misses move](start-in-rotation-misses-move.md)
+- [Append drops version of older table](append-drops-version-of-older-table.md)
+- [Waiting deletes refuse all transfers](waiting-deletes-refuse-all-transfers.md)
+- [Renamed folder mixes copies](renamed-folder-mixes-copies.md)
+- [Upgrade keeps refused page](upgrade-keeps-refused-page.md)
+- [Merge counts dropped input as changed](merge-counts-dropped-input-as-changed.md)

@@ -6,7 +6,7 @@ import os
 import time
 from pathlib import Path
 
-from cases.rig.basics import ROOT, need_luck
+from cases.rig.basics import ROOT
 from cases.rig.disks import Mount
 from cases.rig.inputs import url_file
 from cases.rig.local import LocalCluster
@@ -30,7 +30,7 @@ def show(control):
     job = c.detach("submit", "t", "--shared", mount.place / "*")
     deadline = time.monotonic() + 60
     while not all(has_open(pid, mount.place / "keys") for pid in pids):
-        need_luck(time.monotonic() < deadline, "no such moment came")
+        assert time.monotonic() < deadline, "no such moment came"
         mount.resume()
         time.sleep(0.001)
         mount.hang()

@@ -53,6 +53,7 @@ def show(control, load=False, sorting=False):
             break
         mount.resume()
     say("hangs were tried at", dict(seen))
+    assert client.poll() in (None, 0), client.communicate()[0]
     need_luck(client.poll() is None, "no such moment came")
     began = time.time()
     while client.poll() is None and time.time() < began + 60:

@@ -49,6 +49,7 @@ def show(control):
         if stuck_calls(pid) == {not control}:
             break
         mount.resume()
+    assert client.poll() in (None, 0), client.communicate()[0]
     need_luck(client.poll() is None, "no such moment came")
     wait(lambda: client.poll() is not None, 90)
     status = client.poll()

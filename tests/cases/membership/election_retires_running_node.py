@@ -23,6 +23,7 @@ def show(control):
     drain = c.spawn_for_text("cluster", "drain", f"n{node}")
     until(lambda: c.config()["nodes"][node]["drained"], "the drain to begin")
     time.sleep(2)
+    assert drain.poll() in (None, 0), drain.communicate()[0]
     need_luck(drain.poll() is None, "the drain had ended")
 
     c.processes[node].send_signal(signal.SIGSTOP)

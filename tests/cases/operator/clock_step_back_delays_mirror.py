@@ -5,7 +5,7 @@ import os
 import time
 
 from cases.operator.clock_step_crashed import set_clock, start_with_own_clock
-from cases.rig.basics import ROOT, need_luck, until, wait
+from cases.rig.basics import ROOT, until, wait
 from cases.rig.disks import Mount
 from cases.rig.inputs import url_lines, write
 
@@ -27,5 +27,5 @@ def show(control):
     if not control:
         set_clock(b"-1d\n")
     is_mirrored = wait(lambda: c.table("t")["mirrored"], 60)
-    need_luck(is_running(), "the long job ended too soon")
+    assert is_running(), "the long job ended too soon"
     return not is_mirrored, f"the table is {'' if is_mirrored else 'not '}mirrored"
