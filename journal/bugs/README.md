@@ -721,3 +721,4 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Renamed folder mixes copies](renamed-folder-mixes-copies.md)
 - [Upgrade keeps refused page](upgrade-keeps-refused-page.md)
 - [Merge counts dropped input as changed](merge-counts-dropped-input-as-changed.md)
+- [Delete behind slow append stops posts](delete-behind-slow-append-stops-posts.md)
