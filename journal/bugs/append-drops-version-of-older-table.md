@@ -1,11 +1,13 @@
-# Append drops version of older table
+# An append drops a version of an older table
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model. **It is fixed.**
 
-**How it showed.** Once a table has had as many jobs as its `--keep`, the first append after a rollback drops the version with the earlier appends, while much older versions stay.
+**How it showed.** Once a table had had as many jobs as its `--keep`, the first append after a rollback dropped the version with the earlier appends, while much older versions stayed.
 
-**Cause, by the tester's reading.** src/job/versions.cpp:169. `spare` is `keep` less the kept lines, which is 0 for good after `keep` jobs. So 0d97e6d5 helps only tables that have had few jobs.
+**Cause.** [The first fix](append-drops-version-within-keep.md) let earlier rows of appends use only the room that jobs' versions left of `--keep`. That is none, for good, after `--keep` jobs. Its case used a young table, and the manual had been reworded to allow the rest, which was wrong.
 
-**Fix.** None yet.
+**Fix.** Earlier rows have room of their own, `--keep` - 1 for the table, latest first. That is the most that the `--keep` versions which were current last can need. A rule by position alone (keep the last `--keep` of the list) was considered and dropped: a rollback would then make a version go.
 
-**Test.** The case `append-drops-version-of-older-table`, which is expected to fail.
+**Test.** The case `append-drops-version-of-older-table`, and the seeded `Versions.ThoseThatWereCurrentLastStayWhateverMadeThem`.
+
+**Cost.** A table may keep up to 3 x `--keep` - 1 versions in place of 2 x `--keep`, but only after as many rollbacks. `ARollbackLetsNoVersionGoAndKeepBoundsThemAll` allows five in place of four for that reason.

@@ -1,6 +1,6 @@
 # An append drops a version within `--keep`
 
-Found by a tester, a model. **It is fixed only while `--keep` has room;** [the rest is open](append-drops-version-of-older-table.md).
+Found by a tester, a model. **It is fixed,** together with [what this first fix missed](append-drops-version-of-older-table.md).
 
 **How it showed.** After a `rollback` to a job's version, the next append deleted the kept version with the earlier appends, even with `--keep 30` and only four versions. It came with a fix since 0.8.0.
 

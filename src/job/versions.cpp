@@ -165,8 +165,9 @@ bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uin
   };
   for (int at = before - 1; at >= 0 && lines.size() < table.keep(); --at)
     lines.insert(line_of(table.versions(at)));
-  // Rollbacks can start any number of rows of appends on one line. They never push out a job's version.
-  int64_t spare = table.keep() - std::ssize(lines);
+  // Rollbacks can start any number of rows of appends on one line. Earlier rows have room of their own, so
+  // they push out no job's version, and as much as the `keep` versions that were current last can need.
+  int64_t spare = int64_t{table.keep()} - 1;
   std::set<uint64_t> lines_with_append;
   for (int at = before - 1; at >= 0; --at) {
     const pb::MirrorState state = mirror_state(table.versions(at).job());

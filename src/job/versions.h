@@ -30,9 +30,9 @@ void roll_back(pb::Table& table, const std::string& name, uint64_t number, bool 
 bool is_rolled_back(const pb::Table& table, uint64_t number);
 
 // A job's version and those that appends have made from it are a *line*. This drops the lines beyond `keep`
-// that were current longest ago, and all of a line's appended versions but the one that was current last. But
-// a mirrored version stays until a later one is mirrored, or will never be. Returns whether it has dropped
-// any.
+// that were current longest ago. Each other line keeps the appended version that was current last, and
+// together they keep `keep` - 1 more. But a mirrored version stays until a later one is mirrored, or will
+// never be. Returns whether it has dropped any.
 bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uint64_t job)>& mirror_state);
 
 // Throws kConflict unless the table is at that version. 0 expects no table.

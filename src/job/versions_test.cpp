@@ -112,10 +112,29 @@ TEST(Versions, ARollbackLetsNoVersionGoAndKeepBoundsThemAll) {
       const bool appends = random() % 2 == 0;
       add_version(table, job, appends ? appending() : keeping(2));
       drop_old_versions(table, done);
-      ASSERT_LE(table.versions_size(), 4) << "seed " << seed;
+      ASSERT_LE(table.versions_size(), 5) << "seed " << seed;
       ASSERT_TRUE(appends || before == 0 || std::ranges::count(kept(table), before) == 1) << "seed " << seed;
       roll_back(table, "t", kept(table)[random() % kept(table).size()], true);
       ASSERT_FALSE(drop_old_versions(table, done)) << "seed " << seed;
+    }
+  }
+}
+
+TEST(Versions, ThoseThatWereCurrentLastStayWhateverMadeThem) {
+  for (uint32_t seed = 1; seed <= 200; ++seed) {
+    std::mt19937 random(seed);
+    const uint32_t keep = 1 + (seed % 5);
+    pb::Table table;
+    add_version(table, 1, keeping(keep));
+    for (uint64_t job = 2; job <= 60; ++job) {
+      add_version(table, job, random() % 2 == 0 ? appending() : keeping(keep));
+      const Ids before = kept(table);
+      drop_old_versions(table, [](uint64_t) { return kDone; });
+      const Ids after = kept(table);
+      ASSERT_LT(after.size(), 3 * keep) << "seed " << seed;
+      for (size_t back = 1; back <= std::min<size_t>(keep, before.size()); ++back)
+        ASSERT_EQ(std::ranges::count(after, before[before.size() - back]), 1) << "seed " << seed;
+      roll_back(table, "t", after[random() % after.size()], true);
     }
   }
 }
