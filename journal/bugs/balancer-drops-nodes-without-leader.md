@@ -1,11 +1,13 @@
-# Balancer drops nodes without leader
+# The manual's HAProxy dropped every node while there was no leader
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** With the manual's HAProxy settings, every look-up gets 503 about 15 s after etcd stops, though every node could answer it.
+**How it showed.** About 15 s after etcd stopped, it gave 503 to look-ups that each node would have answered. Two testers reported it.
 
-**Cause, by the tester's reading.** docs/cdx.md:56 checks `/healthz`, which asks the leader (src/http/cluster_routes.cpp:98-109). Since read leases, that no longer says whether a node can serve, as docs/openapi.yaml:466 claims. Confirmed by HAProxy's log.
+**Cause.** It checked `/healthz`, which asks the leader.
 
-**Fix.** None yet.
+**Fix.** `/healthz?for=reads` passes while the leader or a keeper answers a reader's question, and the manual uses that. The plain check keeps its meaning, on which monitors and balancers for writers rely.
 
-**Test.** The case `balancer-drops-nodes-without-leader`, which is expected to fail.
+**Test.** The case `balancer-drops-nodes-without-leader`, which reads its settings from the manual.
+
+**Cost.** Users must change that line of their settings.

@@ -1,11 +1,13 @@
-# Dead link cuts slow download
+# A dead link to the leader broke slow downloads and posts
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** One dead link to the leader breaks a node's slow downloads of a mirrored table that takes appends, and all posts to that node.
+**How it showed.** A download of 45 s from a table that took an append stopped before its end, and a post got 503.
 
-**Cause, by the tester's reading.** the gateway's client has no relays (src/client/cluster_client.cpp:200). Keepers open the table for it, but pins go only to the leader, and their failure is ignored (src/client/reading/pin.cpp:42), so the version is cleared after 30 s. By reading; the control agrees.
+**Cause.** The client inside a node took no relays, so neither its pins nor its posts reached the leader.
 
-**Fix.** None yet.
+**Fix.** [Its calls to the leader are relayed](dead-link-fails-spread-lookups.md).
 
-**Test.** The case `dead-link-cuts-slow-download`, which is expected to fail.
+**Test.** The case `dead-link-cuts-slow-download`.
+
+**Cost.** As there.

@@ -1,11 +1,13 @@
-# Dead link fails spread lookups
+# A dead link to the leader hung look-ups of a spread table
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** One dead link to the leader hangs a node's look-ups of an unmirrored table for 60 s, and its other look-ups get 503.
+**How it showed.** They took 60 s and failed, and the node's other look-ups got 503.
 
-**Cause, by the tester's reading.** the gateway's client has no relays, since src/client/cluster_client.cpp (`network_options`) sets no `node_count`. Only the leader answers `locate_spread` (src/client/reading/open_table.cpp:115). `note_step` (line 88) reports a wait only if the view calls the range lost, so these look-ups keep their turns. By reading; the errors and the control agree.
+**Cause.** The client inside a node took no relays, and only the leader could say where a spread copy is.
 
-**Fix.** None yet.
+**Fix.** That client's calls in the control lane now go round a dead link as the node's own do, and [keepers answer that question too](spread-reads-wait-for-election.md). Its keys are never relayed. A look-up whose holders and spread copy are all silent still keeps its turn until the range counts as lost.
 
-**Test.** The case `dead-link-fails-spread-lookups`, which is expected to fail.
+**Test.** The case `dead-link-fails-spread-lookups`.
+
+**Cost.** The second hop of such a call counts as upkeep.

@@ -6,12 +6,12 @@ Found by a tester (a model).
 
 **Cause.** It judged its read lease by its own clock alone.
 
-**Fix.** Once an HTTP request has come, the node reads the boot clock of one of the three machines that follow it in the cluster file (`src/http/clock_witness.h`). Requests that wait together share a reading. If the two clocks have not run alike since the last reading, or no machine can tell, only leases that were asked for afterwards count: the read lease, the lease on tokens, and a leader's proof of office.
+**Fix.** Once an HTTP request has come, the node reads the boot clock of a machine that follows it in the cluster file, or else of a keeper (`src/catalog/clock_witness.h`). So does a leader before it shows a table to anyone. Requests that wait together share a reading. If the two clocks have not run alike since the last reading, or no machine can tell, only leases that were asked for afterwards count: the read lease, the lease on tokens, and a leader's proof of office.
 
 Three other ways were rejected by argument. Polling the keepers for each look-up would not grow with the nodes. A clock in the holder's reply misses look-ups that need no call. Moving the node's clock forward would make a keeper forget leases that it has just granted.
 
-A freeze is missed if it is shorter than the two readings took plus 10 ms, or if the other machine froze for just as long. Calls of the command line do not pass this check.
+A freeze is missed if it is shorter than the two readings took plus 10 ms, or if the other machine froze for just as long. Other calls of the command line do not pass this check.
 
 **Test.** `tests/cases/reads/frozen_vm_serves_stale_reads.py`.
 
-**Cost.** One round trip for each batch of HTTP requests. A node's first request also waits for its leases to be renewed. Neither was timed.
+**Cost.** One round trip for each batch of HTTP requests, and of openings at the leader. Keepers read each other's clocks every 30 s. A node's first request also waits for its leases to be renewed. Neither was timed.

@@ -1,11 +1,13 @@
-# Half closed post gets no answer
+# A post by HTTP/1.0 that closed its sending side got no answer
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** An HTTP/1.0 client that closes its sending side after a post, as `nc -N` does, gets no answer if the post waits for over 2 s, although its lines are added. It came with a fix since 0.8.0.
+**How it showed.** After a wait of 2 s the connection was dropped, although the lines were added. It came with a fix since 0.8.0.
 
-**Cause, by the tester's reading.** src/http/append_routes.cpp:22 now uses `watch_client`, and `HttpConnection::has_client_left` takes any half-close under HTTP/1.0 for a hang-up.
+**Cause.** Posts had begun to watch for clients that hang up. HTTP/1.0 has no interim answer by which to tell those from one that has only stopped sending.
 
-**Fix.** None yet.
+**Fix.** Over HTTP/1.0, such a client still counts as there if its request is a change. The first attempt probed it with the response's first nine bytes. The case failed on that, since it reads the status line in one call, as simple scripts do.
 
-**Test.** The case `half-closed-post-gets-no-answer`, which is expected to fail.
+**Test.** The case `half-closed-post-gets-no-answer`.
+
+**Cost.** The post of an HTTP/1.0 client that has gone waits its minute, and may be committed, as in 0.8.0.

@@ -1,11 +1,13 @@
-# Healed cut ends leaderless reads
+# A short cut ended all reads until etcd returned
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** While three machines have no etcd, a network cut of 5 s ends all reads until etcd returns, though no keeper stopped.
+**How it showed.** On three machines with no etcd, look-ups got 503 long after a cut of 5 s had healed.
 
-**Cause, by the tester's reading.** src/catalog/keepers/read_lease.cpp:135 refuses once the keeper's watch has begun a new spell (keeper_watch.cpp:51), and only a leader renews `verified_spell_`. So every break of 4 s retires a keeper for the whole outage. By reading; journal/read-leases.md names the rule, but gives only restarts as its price.
+**Cause.** A keeper whose watch had broken gave no leases until a leader had found it up to date again.
 
-**Fix.** None yet.
+**Fix.** It also counts again once it has heard from all the other keepers, and none has a later write. Each confirmed write is on one of those, even if this one has gone back in time. A leader must still have verified its process once. Four of five would do by that argument, but they might be the four that `recover` gave up.
 
-**Test.** The case `healed-cut-ends-leaderless-reads`, which is expected to fail.
+**Test.** The case `healed-cut-ends-leaderless-reads`, and `LeaseGrants.CountAgainAfterABreakOnlyIfNoKeeperHasALaterWrite`.
+
+**Cost.** None. With a keeper down as well, reads still wait for an election.

@@ -1,11 +1,13 @@
-# Lost rack stops neighbours lookups
+# A lost rack slowed its neighbour's look-ups
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** While a rack of three or more hosts is silent, HTTP look-ups on the healthy host listed just before it take 3 to 6 s instead of 2 ms, and some connections are dropped. It came with a fix since 0.8.0.
+**How it showed.** While a rack of three hosts was silent, look-ups on the host listed before it took 3 to 6 s. It came with [the check for frozen clocks](frozen-vm-serves-stale-reads.md).
 
-**Cause, by the tester's reading.** src/http/clock_witness.cpp:17. `witnesses_of` always takes the next three machines in the file, even if all are down and in one rack. Each comparison then waits kPatienceMs (line 75), and sets `clock_doubted_ms`. src/http/gateway.cpp:94 waits for a renewal after the *latest* doubt and not after the request's own, so later requests also hold up earlier ones.
+**Cause.** A node compared its clock only with the next three machines. If none answered, every request put its leases in doubt.
 
-**Fix.** None yet.
+**Fix.** After two neighbours it asks the keepers, of which some answer as long as it can have a lease at all. One that was late is asked last for 5 s. A request still waits for the latest doubt, but doubts now follow one another only on a node that is cut off.
 
-**Test.** The case `lost-rack-stops-neighbours-lookups`, which is expected to fail.
+**Test.** The case `lost-rack-stops-neighbours-lookups`.
+
+**Cost.** While its neighbours are silent, a node brings its checks to a keeper.

@@ -1,11 +1,13 @@
-# Spread reads wait for election
+# Reads of a spread table that had lost a node waited for an election
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** If a table that is not yet mirrored loses the leader's node, look-ups of that node's ranges hang until there is an election.
+**How it showed.** With etcd paused, some look-ups had no answer after 45 s.
 
-**Cause, by the tester's reading.** `OpenTable::locate_spread` (src/client/reading/open_table.cpp:115) can ask only the leader where the spread copy is (by reading; the control agrees).
+**Cause.** Only the leader knew where recovery files are.
 
-**Fix.** None yet.
+**Fix.** A keeper that stands in now lists them with the segments, and asks their holders which sources they cover (`src/node/serving/holdings.h`).
 
-**Test.** The case `spread-reads-wait-for-election`, which is expected to fail.
+**Test.** The case `spread-reads-wait-for-election`.
+
+**Cost.** One more kind of call between nodes. In one run, the slowest look-up took 3.4 s.

@@ -356,10 +356,10 @@ std::string Catalog::serve_peer(std::string_view request) {
     if (message.founding() != own.founding() ||
         std::ranges::count(options.cluster()->keepers, options.self) == 0)
       return {};
-    const auto& opened = message.poll().opened();
+    std::vector<Opening> opened;
+    for (const keeper::Opened& one : message.poll().opens()) opened.push_back({one.job(), one.reader()});
     return own.grants()
-        .serve(message.poll().reader(), own.watch().state(boot_ms()), boot_ms(),
-               {opened.begin(), opened.end()})
+        .serve(message.poll().reader(), own.watch().state(boot_ms()), boot_ms(), opened)
         .SerializeAsString();
   }
   if (message.has_poll()) return state_->keeper->watch().serve(message, boot_ms()).SerializeAsString();
@@ -369,7 +369,7 @@ std::string Catalog::serve_peer(std::string_view request) {
 }
 
 bool Catalog::is_poll(std::string_view request) {
-  constexpr size_t kMostBytes = 256;
+  constexpr size_t kMostBytes = 4096;
   keeper::Request message;
   return request.size() <= kMostBytes &&
          message.ParseFromArray(request.data(), static_cast<int>(request.size())) && message.has_poll();
@@ -404,12 +404,16 @@ void Catalog::refresh(KeeperSnapshot& snapshot, const std::function<bool(std::st
     snapshot = state_->keeper->snapshot(wanted);
 }
 
-void Catalog::confirm(const KeeperSnapshot& snapshot, const std::set<uint64_t>& opened) {
+void Catalog::confirm(const KeeperSnapshot& snapshot, const std::set<Opening>& opened) {
   constexpr int64_t kAnswerMs = 1000;
   keeper::Request request;
   request.set_founding(state_->keeper->founding());
   request.mutable_poll()->mutable_reader();
-  request.mutable_poll()->mutable_opened()->Assign(opened.begin(), opened.end());
+  for (const auto [job, reader] : opened) {
+    keeper::Opened& one = *request.mutable_poll()->add_opens();
+    one.set_job(job);
+    one.set_reader(reader);
+  }
   const auto vouch = std::bind_front(vouch_for, std::cref(snapshot));
   const KeeperGroup keepers(state_->shared->options);
   if (!vouch(keepers.ask_all(members_of(parse_config(snapshot.config)), request, vouch, kAnswerMs)))

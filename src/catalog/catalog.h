@@ -111,7 +111,7 @@ class Catalog {
   void refresh(KeeperSnapshot& snapshot, const std::function<bool(std::string_view)>& wanted);
   // Throws kUnreachable unless the keepers say that it is what readers must see. They tell the leader that
   // the versions of these jobs are being read.
-  void confirm(const KeeperSnapshot& snapshot, const std::set<uint64_t>& opened);
+  void confirm(const KeeperSnapshot& snapshot, const std::set<Opening>& opened);
 
  private:
   struct State;

@@ -17,8 +17,14 @@ struct Stamp {
 
 using RecordMap = std::map<std::string, std::string>;
 
-// By job: how long ago a keeper opened its version for a reader, in the leader's place.
-using OpenedVersions = std::map<uint64_t, int64_t>;
+// A version that a keeper has opened in the leader's place.
+struct Opening {
+  uint64_t job = 0;
+  uint64_t reader = 0;  // who may close it early; 0 for nobody
+  auto operator<=>(const Opening&) const = default;
+};
+// With how long ago that was.
+using OpenedVersions = std::map<Opening, int64_t>;
 
 // Some of one keeper's records.
 struct KeeperSnapshot {

@@ -119,6 +119,7 @@ class ClusterClient::LeaderCall {
     if (reply.error && stand_in_gap_ms_ <= 8 * kStandInAfterMs) next_stand_in_ms_ = 0;
     if (!reply.error && steady_ms() >= client_.leader_late_until_ms_)
       client_.leader_late_until_ms_ = steady_ms() + kDoubtAfterMs;
+    if (!reply.error) client_.last_stand_in_ = reply.from.node;
     return !reply.error;
   }
 
@@ -158,6 +159,7 @@ class ClusterClient::LeaderCall {
     if (options_.unanswered != nullptr && (!moved || reply.error->fault() == Fault::kStale))
       --*options_.unanswered;
     client_.leader_ = moved ? kNoNode : candidate;
+    if (!moved) client_.last_stand_in_ = kNoNode;
     if (!reply.error) return true;
     if (!moved) throw Error(*reply.error);
     if (options_.takes_stand_in && !std::exchange(was_refused_, true) &&
@@ -193,14 +195,14 @@ ClusterClient::ClusterClient(ClusterFile cluster, std::shared_ptr<ReadBudget> re
       read_budget_(std::move(read_budget)),
       next_informant_(random_id() >> 1),
       stand_in_(random_id() >> 1),
-      network_(network_options()),
+      network_(network_options(host != nullptr)),
       host_(host),
-      lines_(host != nullptr ? std::make_unique<DirectLines>(network_options()) : nullptr),
+      lines_(host != nullptr ? std::make_unique<DirectLines>(network_options(false)) : nullptr),
       views_(host != nullptr ? std::make_unique<ViewCache>(*this, *host) : nullptr) {}
 
 ClusterClient::~ClusterClient() = default;
 
-NetworkOptions ClusterClient::network_options() const {
+NetworkOptions ClusterClient::network_options(bool takes_relays) const {
   const auto address_of = [this](NodeId node) {
     const auto cluster = listing(node);
     if (node >= cluster->nodes.size()) {
@@ -208,11 +210,14 @@ NetworkOptions ClusterClient::network_options() const {
     }
     return cluster->nodes[node].address;
   };
+  std::function<size_t()> node_count;
+  if (takes_relays) node_count = std::bind_front(&ClusterClient::node_count, this);
   const auto cluster = cluster_.get();
   return {.secrets = tokens_of(*cluster),
           .tls = cluster->tls,
           .address_of = address_of,
-          .max_dialed_per_lane = connections_per_lane()};
+          .max_dialed_per_lane = connections_per_lane(),
+          .node_count = node_count};
 }
 
 std::shared_ptr<const ClusterFile> ClusterClient::reread() const {
@@ -236,11 +241,16 @@ std::string ClusterClient::machine_name(NodeId node) const {
 void ClusterClient::notify_leader(const pb::Request& request) {
   constexpr int64_t kFlushMs = 100;
   const NodeId leader = leader_;
-  if (leader == kNoNode) return;
+  const CallOptions options{.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl};
   Calls calls(network_, [] {});
-  calls.start(0, leader, request, {.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl});
+  if (leader != kNoNode) calls.start(0, leader, request, options);
+  if (const NodeId keeper = last_stand_in_; keeper != kNoNode) {
+    pb::Request passed_on = request;
+    passed_on.set_for_stand_in(true);
+    calls.start(0, keeper, passed_on, options);
+  }
   // A command may be about to exit.
-  if (host_ == nullptr && steady_ms() >= leader_late_until_ms_) calls.next_within(kFlushMs);
+  if (host_ == nullptr && calls.in_flight() > 0) calls.next_within(kFlushMs);
 }
 
 std::string ClusterClient::ask_leader(const pb::Request& request, const AskOptions& options) {

@@ -54,7 +54,7 @@ class ClusterClient {
     return parse<Message>(ask_leader(request, options));
   }
 
-  // Sends the request once, if a leader is known. It may get lost.
+  // Sends the request once. While a keeper stands in, that one passes it on too. It may get lost.
   void notify_leader(const pb::Request& request);
 
   // Is told what has kept the nodes from leading for a while, as a request goes on waiting. Set it before
@@ -68,14 +68,15 @@ class ClusterClient {
   std::shared_ptr<const ClusterFile> reread() const;
   // The cluster file, read again if it lacks the node.
   std::shared_ptr<const ClusterFile> listing(NodeId node) const;
-  NetworkOptions network_options() const;
+  NetworkOptions network_options(bool takes_relays) const;
 
   mutable ClusterWatch cluster_;
   std::shared_ptr<ReadBudget> read_budget_;
   std::atomic<NodeId> leader_ = kNoNode;
   std::atomic<uint64_t> next_informant_;
   std::atomic<bool> ever_answered_ = false;
-  std::atomic<uint64_t> stand_in_;  // a place among the keepers
+  std::atomic<uint64_t> stand_in_;               // a place among the keepers
+  std::atomic<NodeId> last_stand_in_ = kNoNode;  // until the leader answers again
   std::atomic<int64_t> leader_late_until_ms_ = 0;
   Network network_;
   PinRenewer pins_{*this};

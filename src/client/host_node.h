@@ -10,6 +10,8 @@
 
 namespace prefixsort {
 
+class ClockWitnesses;
+
 // What a client that runs inside a node gets from it, to shorten look-ups. All is thread-safe, and never
 // waits.
 struct HostNode {
@@ -20,6 +22,7 @@ struct HostNode {
   std::function<bool()> has_job;
   uint64_t view_bytes = 0;                     // that cached views may take
   std::atomic<int64_t>* free_bytes = nullptr;  // of the node's spill buffers, which lend them that
+  ClockWitnesses* witnesses = nullptr;
 };
 
 }  // namespace prefixsort

@@ -93,9 +93,7 @@ void metrics(const ApiCall& call) {
 
 void node_metrics(const ApiCall& call) { call.connection.respond(metrics_head(), own_metrics(call)); }
 
-}  // namespace
-
-void serve_health(Gateway& gateway, HttpConnection& connection) {
+void check_leader(Gateway& gateway) {
   // The cheapest question that only a working leader answers: there is no job 0.
   pb::Request request;
   request.set_pin(0);
@@ -105,6 +103,25 @@ void serve_health(Gateway& gateway, HttpConnection& connection) {
     if (error.fault() != Fault::kMissing)
       fail(Fault::kUnreachable, "no leader answers this node; see `prefixsort cluster status`");
   }
+}
+
+void check_reads(Gateway& gateway) {
+  // The cheapest question that a keeper answers too, if it can open tables.
+  pb::Request request;
+  request.mutable_open_table()->set_held_takedowns(0);
+  try {
+    gateway.client()->ask<pb::TableView>(request, {.patience_ms = kProbePatienceMs, .takes_stand_in = true});
+  } catch (const Error&) {
+    fail(Fault::kUnreachable, "no leader or keeper answers this node; see `prefixsort cluster status`");
+  }
+}
+
+}  // namespace
+
+void serve_health(Gateway& gateway, HttpConnection& connection) {
+  const std::optional<std::string> purpose = Target(connection.request().target).text("for");
+  if (purpose && purpose != "reads") fail(Fault::kUsage, "'for' can only be 'reads'");
+  purpose ? check_reads(gateway) : check_leader(gateway);
   connection.respond({}, to_text({{"status", "ok"}}, -1));
 }
 

@@ -77,6 +77,7 @@ struct HttpConnection::State {
 
   // Without a size, the body is chunked.
   std::string format_head(const ResponseHead& head, std::optional<size_t> body_bytes) {
+    if (check) std::exchange(check, nullptr)();
     responded = true;
     std::string text;
     text.reserve(320);
@@ -104,6 +105,7 @@ struct HttpConnection::State {
   std::optional<http::request_parser<http::buffer_body, std::pmr::polymorphic_allocator<char>>> parser;
   RequestHead request;
   std::function<bool()> is_allowed;
+  std::function<void()> check;
   bool ending = false;
   bool responded = false;
   bool probed = false;
@@ -120,6 +122,7 @@ const RequestHead& HttpConnection::read_head() {
   state.responded = false;
   state.request = {};
   state.is_allowed = nullptr;
+  state.check = nullptr;
   state.ending = true;  // unless it is clear where the next request starts
   auto& parser =
       state.parser.emplace(std::piecewise_construct, std::tuple(), std::tuple(&state.fields_memory));
@@ -142,6 +145,8 @@ const RequestHead& HttpConnection::request() const { return state_->request; }
 void HttpConnection::go_on_while(std::function<bool()> is_allowed) {
   state_->is_allowed = std::move(is_allowed);
 }
+
+void HttpConnection::before_response(std::function<void()> check) { state_->check = std::move(check); }
 
 void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take) {
   State& state = *state_;
@@ -217,7 +222,9 @@ bool HttpConnection::has_client_left() {
   State& state = *state_;
   pollfd closed{state.descriptor, POLLRDHUP, 0};
   if (::poll(&closed, 1, 0) <= 0) return false;
-  if (closed.revents != POLLRDHUP || state.responded || state.request.version < 11) return true;
+  if (closed.revents != POLLRDHUP || state.responded) return true;
+  // HTTP/1.0 has no interim answers. A change may take effect anyway, so it gets the benefit of the doubt.
+  if (state.request.version < 11) return state.request.is_read();
   // It may only have stopped sending. If it has gone, this draws a reset.
   if (!std::exchange(state.probed, true)) state.write(kContinue);
   return false;

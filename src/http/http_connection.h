@@ -29,6 +29,8 @@ class HttpConnection {
   const RequestHead& request() const;
   // Until the next request, its body and a long response go on only while this holds.
   void go_on_while(std::function<bool()> is_allowed);
+  // Calls this once, just before the response to this request begins. It may throw instead.
+  void before_response(std::function<void()> check);
   // Throws HttpError unless the body is whole, and is what its headers say.
   void read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take);
   std::optional<uint64_t> stated_body_bytes() const;
@@ -43,7 +45,8 @@ class HttpConnection {
 
   // The next response will say that it is the last.
   void end_after_response();
-  // Call it repeatedly. In mid-response, or over HTTP/1.0, one that has only stopped sending looks the same.
+  // Call it repeatedly. In mid-response, or in a read by HTTP/1.0, one that has only stopped sending looks
+  // the same.
   bool has_client_left();
   bool has_responded() const;
   // Whether another request may follow. If not, call `close`.

@@ -70,6 +70,8 @@ NodeId Relays::relay_for(NodeId peer) {
 }
 
 void Relays::call(NodeId peer, std::string request, CallOptions options, Network::Callback done) {
+  if (options_.self.node == kNoNode && options.lane != Lane::kControl)
+    return links_.call(peer, std::move(request), options, std::move(done));
   const NodeId relay = options.relay ? *options.relay : relay_for(peer);
   // The caller chose the direct way before it was given up, and must price the other.
   if (relay == kNoNode && relays_to(peer)) {
@@ -204,13 +206,13 @@ void Relays::add_relay(NodeId peer, NodeId relay, int64_t asked_ms) {
 
 bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
   if (!std::exchange(incoming->charge.enveloped, false)) return true;
-  if (incoming->from.node == kNoNode) fail(Fault::kUsage, "only nodes relay for one another");
   const std::string body = std::exchange(incoming->body, {});
   ByteReader reader(body);
   const auto kind = static_cast<Kind>(reader.varint());
   if (kind == Kind::kDeliver) {
     const auto sender = static_cast<NodeId>(reader.varint());
-    route_to(sender).came_through = std::exchange(incoming->from.node, sender);
+    const NodeId relay = std::exchange(incoming->from.node, sender);
+    if (sender != kNoNode) route_to(sender).came_through = relay;
     incoming->from.incarnation = reader.varint();
     incoming->body = reader.rest();
     return true;

@@ -14,6 +14,8 @@ namespace prefixsort {
 // got through take turns as the peer's relay, until the link works again. Both hops are charged as the call
 // is, and the second also counts as repeated.
 //
+// A client's calls go round only in the control lane. Its keys have other holders, and must not be metered.
+//
 // But for `relay_for`, it runs on the network's thread.
 class Relays {
  public:

@@ -29,6 +29,12 @@ bool is_read(const pb::Request& request) {
          request.has_list_tables() || request.has_get_status();
 }
 
+// A leader may answer these by its lease alone. What it changes is fenced by the catalogue.
+bool shows_tables(const pb::Request& request) {
+  return request.has_open_table() || request.has_list_tables() || request.has_list_versions() ||
+         request.has_view() || (request.has_takedown() && !request.takedown().has_piece());
+}
+
 // A look-up names both of its bounds. `to` alone is no sign of one: a transfer sets it for a range's last
 // key.
 bool is_transfer(const pb::Request& request) {
@@ -172,7 +178,7 @@ void Node::serve(Call call, const std::shared_ptr<pb::Request>& request) {
       if (!lookups_.route(asking, request) && !route_peer_request(asking, request) &&
           !route_command(asking, request) && !route_file_command(asking, request) &&
           !route_attempt_command(asking, request) && !route_client_request(asking, request)) {
-        membership_.deliver(is_read(*request) ? *request : std::move(*request), asking);
+        pass_to_leader(asking, request);
       }
     };
     call->from.node == kNoNode&& is_read(*request)
@@ -181,6 +187,21 @@ void Node::serve(Call call, const std::shared_ptr<pb::Request>& request) {
   } catch (const std::exception& error) {
     call->refuse({fault_of(error), error.what()});
   }
+}
+
+void Node::pass_to_leader(const Call& call, const std::shared_ptr<pb::Request>& request) {
+  const auto deliver = [=, this] {
+    membership_.deliver(is_read(*request) ? *request : std::move(*request), call);
+  };
+  if (!shows_tables(*request)) return deliver();
+  clock_checks_.post([=, this, came_us = steady_us()] {
+    try {
+      lookups_.witnesses().clear(came_us, *context_.cluster.get(), context_.network);
+      deliver();
+    } catch (const std::exception& error) {
+      call->refuse({fault_of(error), error.what()});
+    }
+  });
 }
 
 // Its commands have no connection, so their outcomes carry no heartbeats.

@@ -36,6 +36,7 @@ class Node {
   void give_back_memory();
   void receive(const Call& call);
   void serve(Call call, const std::shared_ptr<pb::Request>& request);
+  void pass_to_leader(const Call& call, const std::shared_ptr<pb::Request>& request);
   void serve_bundle(const Call& call, const pb::Request& request);
   void start_attempt(const Call& call, const std::shared_ptr<const pb::Request>& request);
   void answer_inventory(const Call& call, const pb::GetInventory& request);
@@ -98,6 +99,7 @@ class Node {
   Workers planning_{kJobsAtOnce};  // waits for its parent's plan
   Workers records_{1};
   Workers configuring_{1};
+  Workers clock_checks_{1};
   Workers small_sorting_{1, kJobNiceness};
   Workers sorting_{1, kJobNiceness};  // ends first, since the end of a sort posts work to the others
 };

@@ -179,7 +179,7 @@ void KeeperFeed::recall_leases(Stamp write) {
 OpenedVersions KeeperFeed::take_opened() {
   const std::scoped_lock lock(mutex_);
   OpenedVersions opened;
-  for (const auto& [job, at_ms] : std::exchange(opened_ms_, {})) opened[job] = steady_ms() - at_ms;
+  for (const auto& [opening, at_ms] : std::exchange(opened_ms_, {})) opened[opening] = steady_ms() - at_ms;
   return opened;
 }
 
@@ -345,9 +345,9 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   follower.stamp =
       answer.standing() == keeper::SOUND && is_ours ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
   lessees_.add(answer, group_.nodes(), boot_ms());
-  for (const auto& [job, ago_ms] : answer.opened_ago_ms()) {
-    int64_t& at_ms = opened_ms_.try_emplace(job, INT64_MIN).first->second;
-    at_ms = std::max(at_ms, steady_ms() - ago_ms);
+  for (const keeper::Opened& one : answer.opened()) {
+    int64_t& at_ms = opened_ms_.try_emplace({one.job(), one.reader()}, INT64_MIN).first->second;
+    at_ms = std::max(at_ms, steady_ms() - one.ago_ms());
   }
   follower.answers = true;
   follower.incarnation = answer.incarnation();

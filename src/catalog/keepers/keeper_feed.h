@@ -84,8 +84,8 @@ class KeeperFeed {
   int unsettled_writes_ = 0;
   Stamp durable_;  // the last write that `await_quorum` has passed
   Lessees lessees_;
-  std::map<uint64_t, int64_t> opened_ms_;  // by job
-  Charge charge_;                          // of the last write, until that is confirmed
+  std::map<Opening, int64_t> opened_ms_;
+  Charge charge_;  // of the last write, until that is confirmed
   std::deque<Write> recent_;
   size_t recent_bytes_ = 0;
   keeper::Config config_;

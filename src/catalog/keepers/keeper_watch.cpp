@@ -47,7 +47,12 @@ void KeeperWatch::check(int64_t now_ms) {
   };
   const bool holds =
       std::ranges::all_of(watched_, [&](const NodeSet& group) { return is_most(group, is_heard); });
-  if (!std::exchange(state_.is_unbroken, holds) && holds) ++state_.spell;
+  if (!std::exchange(state_.is_unbroken, holds) && holds) {
+    ++state_.spell;
+    state_.has_heard_all = false;
+  }
+  const auto is_whole = [&](const NodeSet& group) { return std::ranges::all_of(group, is_heard); };
+  state_.has_heard_all |= !watched_.empty() && std::ranges::all_of(watched_, is_whole);
 }
 
 KeeperWatch::State KeeperWatch::state(int64_t now_ms) {

@@ -17,8 +17,9 @@ class KeeperWatch {
 
   struct State {
     bool is_unbroken = false;
-    uint64_t spell = 0;  // rises whenever it begins anew
-    Stamp heard;         // the latest write that it knows of
+    uint64_t spell = 0;          // rises whenever it begins anew
+    Stamp heard;                 // the latest write that it knows of
+    bool has_heard_all = false;  // the other keepers, within one lease in this spell
   };
   struct Round {
     NodeSet keepers;

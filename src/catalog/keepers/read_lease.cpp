@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kAnyLife = 0;
 // Longer than any lease. A recall from an abandoned history must not stand for ever.
 constexpr int64_t kForgottenMs = 120'000;
+// Beyond this many, the readers of a version share one note.
+constexpr size_t kMostReaders = 2048;
 
 bool is_quorum(const keeper::Config& config, const NodeSet& keepers) {
   return config.rules_size() > 0 && is_write_quorum(config, keepers);
@@ -125,8 +127,12 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
     lessee.set_left_ms(static_cast<uint32_t>(end_ms - now_ms));
   }
   forget_lapsed_pins(now_ms);
-  for (const auto& [job, at_ms] : opened_ms_)
-    (*answer.mutable_opened_ago_ms())[job] = static_cast<uint32_t>(std::max<int64_t>(0, now_ms - at_ms));
+  for (const auto& [opening, at_ms] : opened_ms_) {
+    keeper::Opened& one = *answer.add_opened();
+    one.set_job(opening.job);
+    one.set_reader(opening.reader);
+    one.set_ago_ms(static_cast<uint32_t>(std::max<int64_t>(0, now_ms - at_ms)));
+  }
 }
 
 void LeaseGrants::forget_lapsed_pins(int64_t now_ms) {
@@ -134,17 +140,19 @@ void LeaseGrants::forget_lapsed_pins(int64_t now_ms) {
 }
 
 keeper::Answer LeaseGrants::serve(const keeper::Lessee& reader, const KeeperWatch::State& watch,
-                                  int64_t now_ms, const Ids& opened) {
+                                  int64_t now_ms, const std::vector<Opening>& opened) {
   const std::scoped_lock lock(mutex_);
   keeper::Answer answer;
-  if (!watch.is_unbroken || verified_spell_ != watch.spell) return answer;
+  const bool is_level_with_all = verified_spell_ && watch.has_heard_all && watch.heard <= stamp_;
+  if (!watch.is_unbroken || (verified_spell_ != watch.spell && !is_level_with_all)) return answer;
   answer.set_accepted(true);
   answer.set_config(config_);
   set_stamp(answer.mutable_stamp(), stamp_);
   set_stamp(answer.mutable_visible(), watch.heard > stamp_ ? watch.heard : visible_);
   answer.set_is_settled(!unsettled_since_ms_ || now_ms - *unsettled_since_ms_ > kUnsettledMs + lease_ms_);
   forget_lapsed_pins(now_ms);
-  for (const uint64_t job : opened) opened_ms_[job] = now_ms;
+  for (const Opening one : opened)
+    opened_ms_[opened_ms_.size() < kMostReaders ? one : Opening{one.job}] = now_ms;
   if (reader.life() == kAnyLife) return answer;
   const int64_t lease_ms = std::min<int64_t>(reader.left_ms(), lease_ms_);
   int64_t& end_ms = ends_ms_[{reader.node(), reader.life()}];

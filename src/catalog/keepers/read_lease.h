@@ -80,9 +80,10 @@ class LeaseGrants {
   void set_nodes(size_t nodes) { lease_ms_ = read_lease_ms(nodes); }
   // Takes the keeper's state from its answer to a leader, and adds the lessees if that needs them.
   void follow(const keeper::Request& request, uint64_t watch_spell, keeper::Answer& answer, int64_t now_ms);
-  // Refuses unless a leader has found this process up to date, so no old disk or snapshot counts.
+  // Refuses unless a leader has found this process up to date, so no old disk or snapshot counts. After a
+  // break in its watch, all the other keepers together can find that too.
   keeper::Answer serve(const keeper::Lessee& reader, const KeeperWatch::State& watch, int64_t now_ms,
-                       const Ids& opened = {});
+                       const std::vector<Opening>& opened = {});
 
   Stamp visible() const;
   // Whether this keeper would still give readers the same records.
@@ -101,7 +102,7 @@ class LeaseGrants {
   std::optional<int64_t> unsettled_since_ms_;
   std::optional<uint64_t> verified_spell_;
   std::map<std::pair<NodeId, uint32_t>, int64_t> ends_ms_;  // by node and life
-  std::map<uint64_t, int64_t> opened_ms_;                   // by job, until a leader has been told
+  std::map<Opening, int64_t> opened_ms_;                    // until a leader has been told
 };
 
 // The leader's side: the processes whose leases may not have ended.

@@ -61,6 +61,35 @@ TEST(ReadLease, ANodeWithoutReadersPollsNobody) {
   EXPECT_TRUE(lease.next_round(kKeepers, 8, 1 + ReadLease::kIdleMs).keepers.empty());
 }
 
+OpenedVersions opened_in(const keeper::Answer& answer) {
+  OpenedVersions opened;
+  for (const keeper::Opened& one : answer.opened()) opened[{one.job(), one.reader()}] = one.ago_ms();
+  return opened;
+}
+
+TEST(LeaseGrants, CountAgainAfterABreakOnlyIfNoKeeperHasALaterWrite) {
+  const auto serves = [](bool was_verified, const std::map<NodeId, Stamp>& others) {
+    KeeperWatch watch(0, 0);
+    watch.follow(1, kOld, majority_config(std::vector<NodeId>{0, 1, 2}), 0);
+    LeaseGrants grants(0);
+    keeper::Answer answer;
+    answer.set_accepted(true);
+    answer.set_verified(was_verified);
+    set_stamp(answer.mutable_stamp(), kOld);
+    for (const NodeId keeper : {1, 2}) watch.note_answer(keeper, answer, 0, 0);
+    grants.follow({}, watch.state(0).spell, answer, 0);
+    for (const auto& [keeper, stamp] : others) {
+      set_stamp(answer.mutable_stamp(), stamp);
+      watch.note_answer(keeper, answer, 9'000, 9'000);
+    }
+    return grants.serve({}, watch.state(9'000), 9'000).accepted();
+  };
+  EXPECT_TRUE(serves(true, {{1, kOld}, {2, kOld}}));
+  EXPECT_FALSE(serves(true, {{1, kOld}}));
+  EXPECT_FALSE(serves(true, {{1, kOld}, {2, kNew}}));
+  EXPECT_FALSE(serves(false, {{1, kOld}, {2, kOld}}));
+}
+
 TEST(LeaseGrants, NameAnOpenedVersionUntilTheNextVisibleWriteIsSettled) {
   LeaseGrants grants(0);
   const auto follow = [&](Stamp stamp, Stamp settled, int64_t now_ms) {
@@ -71,17 +100,17 @@ TEST(LeaseGrants, NameAnOpenedVersionUntilTheNextVisibleWriteIsSettled) {
     answer.set_verified(true);
     set_stamp(answer.mutable_stamp(), stamp);
     grants.follow(request, 0, answer, now_ms);
-    return OpenedVersions(answer.opened_ago_ms().begin(), answer.opened_ago_ms().end());
+    return opened_in(answer);
   };
   follow(kOld, kOld, 0);
-  ASSERT_TRUE(grants.serve({}, {.is_unbroken = true}, 100, {7}).accepted());
+  ASSERT_TRUE(grants.serve({}, {.is_unbroken = true}, 100, {{7, 1}}).accepted());
   follow(kOld, kOld, 200);
-  EXPECT_EQ(follow(kNew, kOld, 300), (OpenedVersions{{7, 200}}));
-  EXPECT_EQ(follow(kNew, kOld, 400), (OpenedVersions{{7, 300}}));  // that answer may have been lost
+  EXPECT_EQ(follow(kNew, kOld, 300), (OpenedVersions{{{7, 1}, 200}}));
+  EXPECT_EQ(follow(kNew, kOld, 400), (OpenedVersions{{{7, 1}, 300}}));  // that answer may have been lost
   // A leader that is very late to settle has not heard of those that were opened after its write.
-  ASSERT_TRUE(grants.serve({}, {.is_unbroken = true}, 20'000, {8}).is_settled());
+  ASSERT_TRUE(grants.serve({}, {.is_unbroken = true}, 20'000, {{8}}).is_settled());
   follow(kNew, kNew, 20'100);
-  EXPECT_EQ(follow({1, 3}, kNew, 20'200), (OpenedVersions{{8, 200}}));
+  EXPECT_EQ(follow({1, 3}, kNew, 20'200), (OpenedVersions{{{8}, 200}}));
 }
 
 TEST(LeaseGrants, TakeALoadedLogForVisible) {
@@ -138,14 +167,14 @@ class ThreeKeepers {
       answer.set_config(config_);
       set_stamp(answer.mutable_stamp(), written);
       grants_[keeper]->follow(request, 0, answer, now_ms);
-      heard.insert(answer.opened_ago_ms().begin(), answer.opened_ago_ms().end());
+      heard.merge(opened_in(answer));
     }
     return heard;
   }
   bool open_without_leader(uint64_t job, Stamp state, int64_t now_ms) {
     KeeperAnswers answers;
     for (const NodeId keeper : {1, 2})
-      answers[keeper] = grants_[keeper]->serve({}, {.is_unbroken = true}, now_ms, {job});
+      answers[keeper] = grants_[keeper]->serve({}, {.is_unbroken = true}, now_ms, {{job}});
     return vouch_for({{}, config_, state, state}, answers);
   }
 
@@ -160,7 +189,7 @@ TEST(KnownIssue, ALateLeaderHearsOfAnOpenedVersionAlthoughAKeeperRestarts) {
     ThreeKeepers keepers;
     EXPECT_TRUE(keepers.open_without_leader(7, kOld, 100));
     if (restarts) keepers.restart(1, 200);
-    return keepers.lead({0, 1}, kNew, kOld, 300).contains(7);
+    return keepers.lead({0, 1}, kNew, kOld, 300).contains({7});
   };
   EXPECT_TRUE(hears(false));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hears(true)), "hears");

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/clock.h"
+#include "catalog/clock_witness.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -36,6 +37,8 @@ CopyCall::CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId o
   if (DirectLines* lines = table.client().lines();
       lines != nullptr && first == kNoNode && request_.read_blocks().has_key()) {
     direct_.emplace(*lines);
+    request_.mutable_read_blocks()->set_wants_clock(true);
+    made_us_ = steady_us();
     first = choose_for_lookup();
   } else {
     calls_.emplace(table.client().network(), [] {});
@@ -64,7 +67,16 @@ std::optional<Calls::Finished> CopyCall::next_within(int64_t wait_ms) {
   if (auto own = std::exchange(own_answer_, std::nullopt))
     return Calls::Finished{table_.client().host()->self, {.body = *std::move(own)}};
   std::optional<Reply> reply = direct_ ? direct_->next_within(wait_ms) : std::nullopt;
+  if (reply && !reply->error) take_clock(reply->from.node, reply->body);
   return reply ? std::optional(Calls::Finished{reply->from.node, *std::move(reply)}) : std::nullopt;
+}
+
+void CopyCall::take_clock(NodeId holder, std::string& reply) const {
+  const ClusterClient& client = table_.client();
+  const size_t page_bytes = reply.size() - std::min(reply.size(), kClockReadingBytes);
+  if (client.machine_name(holder) != client.machine_name(client.host()->self))
+    client.host()->witnesses->note(holder, std::string_view(reply).substr(page_bytes), made_us_);
+  reply.resize(page_bytes);
 }
 
 void CopyCall::start_waiting(int64_t hedge_ms) {

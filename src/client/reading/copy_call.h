@@ -35,6 +35,7 @@ class CopyCall {
   NodeId choose_for_lookup();
   std::optional<Calls::Finished> next_within(int64_t wait_ms);
   bool take(Calls::Finished& finished, const Accept& accept);
+  void take_clock(NodeId holder, std::string& reply) const;
   void note_failure(NodeId holder, const Error& error);
   void look_for_copies();
 
@@ -45,6 +46,7 @@ class CopyCall {
   std::optional<Calls> calls_;
   std::optional<DirectCalls> direct_;  // in their place
   std::optional<std::string> own_answer_;
+  int64_t made_us_ = 0;                 // if replies carry their holders' clocks
   std::map<NodeId, int64_t> asked_ms_;  // the calls in flight, and since when they are waited for
   std::set<NodeId> failed_;             // since the range was last located
   bool has_run_out_ = false;            // of holders to ask

@@ -51,6 +51,7 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
     if (version != nullptr) *request.mutable_open_table()->mutable_version() = *version;
     try {
       take_view(client.ask<pb::TableView>(request, options), options);
+      takedown_watch_.emplace(client, summary(), request.open_table().bounds());
     } catch (const Error& error) {
       if (version != nullptr && error.fault() == Fault::kMissing)
         throw Outlived(
@@ -136,7 +137,8 @@ bool OpenTable::locate(size_t range) {
 pb::SpreadView OpenTable::locate_spread(size_t range, const std::function<void()>& check) {
   pb::Request request;
   *request.mutable_locate_spread() = identify(*this, range);
-  return client_.ask<pb::SpreadView>(request, {.patience_ms = kLocatePatienceMs, .check = check});
+  return client_.ask<pb::SpreadView>(
+      request, {.patience_ms = kLocatePatienceMs, .check = check, .takes_stand_in = true});
 }
 
 double OpenTable::delay_of(NodeId node) const {

@@ -7,6 +7,7 @@
 #include "client/cluster_client.h"
 #include "client/reading/key_bounds.h"
 #include "client/reading/read_models.h"
+#include "client/reading/takedown_watch.h"
 #include "client/reading/view_cache.h"
 
 namespace prefixsort {
@@ -53,6 +54,10 @@ class OpenTable {
   const std::string& splitters() const { return view_.head->splitters(); }  // only for kCompare
   // As of its opening.
   const HiddenKeys& taken_down() const { return view_.taken_down->keys; }
+  // For those that come later.
+  TakedownGuard takedown_guard() const {
+    return TakedownGuard(takedown_watch_ ? &*takedown_watch_ : nullptr);
+  }
   const pb::Hiding& taken_down_message() const { return view_.taken_down->message; }
   const pb::Hiding& taken_down_offer() const { return view_.head->taken_down(); }  // only names a long list
   size_t ranges() const { return view_.ranges.size(); }
@@ -66,7 +71,8 @@ class OpenTable {
 
   // Asks the leader where the range is now. False if no leader answers at once. Throws Outlived.
   bool locate(size_t range);
-  // Asks where its spread copy is. Throws if no leader answers at once, or if that copy cannot be read.
+  // Asks where its spread copy is. Throws if no leader or keeper answers at once, or if that copy cannot be
+  // read.
   pb::SpreadView locate_spread(size_t range, const std::function<void()>& check);
 
   // How long a reader has had to wait for this node, for each byte: the shorter of the last two times, since
@@ -107,6 +113,7 @@ class OpenTable {
     double lasting = 0;
   };
   std::map<NodeId, Delay> delays_;
+  mutable std::optional<TakedownWatch> takedown_watch_;  // unless it is cached, or another client's
   Reader reader_{client_};
   std::vector<Pin> pins_;  // of its version, or of those that a view names
 };

@@ -91,7 +91,9 @@ TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds)
     all_.back().paid_bytes = set.is_view() ? 4 * kMaxKeyBytes / at_entry_ : SIZE_MAX;
   }
   left_ = pointers_to(all_);
-  if (set.is_view()) hidden_.emplace(set.head().taken_down(), bounds.from);
+  if (!set.is_view()) return;
+  hidden_.emplace(set.head().taken_down(), bounds.from);
+  guard_ = set.head().takedown_guard();
 }
 
 bool TableSet::Cursor::next() {
@@ -113,6 +115,7 @@ bool TableSet::Cursor::next() {
       std::swap(left_[at_entry_++], one);
     }
   } while (!left_.empty() && hidden_ && hidden_->matches(entry_.key));
+  if (!left_.empty()) guard_.pass(entry_.key);
   return !left_.empty();
 }
 

@@ -60,6 +60,7 @@ class TableSet {
     std::vector<Source*> left_;  // that have not ended; those at the entry come first
     size_t at_entry_ = 0;
     std::optional<HiddenKeyMatcher> hidden_;
+    TakedownGuard guard_;
     Entry entry_;
   };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <utility>
@@ -16,15 +17,19 @@ namespace prefixsort {
 class Pins {
  public:
   // A reader that gives its id may end its own pins early.
-  void renew(uint64_t job, uint64_t reader = 0) { renewed_ms_[job][reader] = served_ms_; }
+  void renew(uint64_t job, uint64_t reader = 0) { renew_as_of(job, 0, reader); }
   // Returns whether that has freed a job.
   bool close(uint64_t reader) {
     if (reader == 0) return false;
+    constexpr size_t kMostClosed = 2048;
+    if (closed_.size() == kMostClosed) closed_.pop_front();
+    closed_.push_back(reader);
     for (auto& [job, readers] : renewed_ms_) readers.erase(reader);
     return free_unused();
   }
-  void renew_as_of(uint64_t job, int64_t ago_ms) {
-    int64_t& renewed_ms = renewed_ms_[job].try_emplace(0, INT64_MIN).first->second;
+  void renew_as_of(uint64_t job, int64_t ago_ms, uint64_t reader = 0) {
+    if (reader != 0 && std::ranges::count(closed_, reader) > 0) return;
+    int64_t& renewed_ms = renewed_ms_[job].try_emplace(reader, INT64_MIN).first->second;
     renewed_ms = std::max(renewed_ms, served_ms_ - ago_ms);
   }
   // For look-ups, which begin again if their version has gone.
@@ -53,6 +58,7 @@ class Pins {
 
   // By job and reader, on the clock of `served_ms_`.
   std::map<uint64_t, std::map<uint64_t, int64_t>> renewed_ms_;
+  std::deque<uint64_t> closed_;  // the latest readers to end, whose openings may still be on their way
   int64_t served_ms_ = 0;
   std::optional<int64_t> aged_ms_;
 };

@@ -47,5 +47,16 @@ TEST(PinsTest, ARenewedPinOutlivesTheOthers) {
   EXPECT_FALSE(pins.holds(2));
 }
 
+TEST(Pins, IgnoreAnOpeningThatComesAfterItsReaderHasEnded) {
+  Pins pins;
+  pins.renew_as_of(7, 100, 1);
+  EXPECT_TRUE(pins.close(1));
+  pins.renew_as_of(7, 100, 1);
+  pins.renew(7, 1);
+  EXPECT_FALSE(pins.holds(7));
+  pins.renew_as_of(7, 100, 2);
+  EXPECT_TRUE(pins.holds(7));
+}
+
 }  // namespace
 }  // namespace prefixsort

@@ -164,9 +164,9 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   is_repairing_ = false;
   if (std::exchange(may_drop_versions_, false)) drop_old_versions();
   // After the last write that could drop a version.
-  for (const auto& [job, ago_ms] : context_.records.term().take_opened()) {
-    if (context_.records.has("manifest", job)) pins_.renew_as_of(job, ago_ms);
-    inherited_pins_.note_reader(job);
+  for (const auto& [opening, ago_ms] : context_.records.term().take_opened()) {
+    if (context_.records.has("manifest", opening.job)) pins_.renew_as_of(opening.job, ago_ms, opening.reader);
+    inherited_pins_.note_reader(opening.job);
   }
   const RepairLevel most = settled ? RepairLevel::kFull : RepairLevel::kReadable;
   std::set<uint64_t> needed = jobs_.open;

@@ -151,6 +151,7 @@ pb::VersionList list_versions(LeaderContext& context, TableManager& tables, cons
 }
 
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
+  if (request.has_held_takedowns()) return view_takedowns(context.records, context.hidden, request);
   if (auto head = open_view(context.records, context.hidden, request)) {
     for (const pb::Table::Version& version : head->versions())
       if (version.job() != 0 && !request.has_held_outline()) tables.pin(version.job(), request.reader());

@@ -95,6 +95,20 @@ pb::Table::Version version_named(const Records& records, const pb::OpenTable& re
   return find_version(records.table(table), table, number);
 }
 
+pb::TableView view_takedowns(const Records& records, const HiddenLists& hidden,
+                             const pb::OpenTable& request) {
+  // Those that a version has left out already need not be sent. A view has no version.
+  const auto job = records.jobs().find(request.version().job());
+  const Ids takedowns = job == records.jobs().end() ? takedowns_in_force(records, request.name())
+                                                    : takedowns_since(records, job->second);
+  pb::TableView view;
+  view.mutable_summary()->set_takedowns(hash_of_takedowns(records, request.name(), takedowns));
+  if (view.summary().takedowns() != request.held_takedowns())
+    *view.mutable_taken_down() =
+        hidden.offer(request.name(), takedowns, Bounds::of_message(request.bounds()), {});
+  return view;
+}
+
 Ids Outlines::cached_versions(const Records& records) {
   Ids jobs;
   std::erase_if(tables_, [&](const auto& cached) {

@@ -43,4 +43,7 @@ class Outlines {
   std::map<std::string, pb::TableView> by_name_;
 };
 
+// Answers a request that has `held_takedowns`.
+pb::TableView view_takedowns(const Records& records, const HiddenLists& hidden, const pb::OpenTable& request);
+
 }  // namespace prefixsort

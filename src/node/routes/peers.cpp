@@ -1,6 +1,6 @@
 // What other nodes ask of a node.
 
-#include "catalog/boot_clock.h"
+#include "catalog/clock_witness.h"
 #include "node/listing/job_lists.h"
 #include "node/node.h"
 #include "node/origin/removal_lists.h"
@@ -80,13 +80,9 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
                                                          : answer(call, exchange);
       return true;
     }
-    case pb::Request::kReadClock: {
-      pb::ClockReading reading;
-      reading.set_incarnation(context_.self.incarnation);
-      reading.set_boot_ms(boot_ms());
-      call->answer(reading.SerializeAsString());
+    case pb::Request::kReadClock:
+      call->answer(read_clock(context_.self.incarnation));
       return true;
-    }
     case pb::Request::kHandOver:
       answer(call, [&] { membership_.note_hand_over(call->from.node, request->hand_over()); });
       return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/clock_witness.h"
 #include "client/host_node.h"
 #include "node/serving/open_segments.h"
 #include "node/serving/stand_in.h"
@@ -15,6 +16,7 @@ class LookupService {
   // False if the request is none of its own. Only for the network's thread.
   bool route(const std::shared_ptr<Incoming>& call, const std::shared_ptr<const pb::Request>& request);
   HostNode host();
+  ClockWitnesses& witnesses() { return witnesses_; }
   // Call it about once a second.
   void sweep();
 
@@ -26,11 +28,13 @@ class LookupService {
     int64_t asked_ms = steady_ms();
   };
   void read(const std::shared_ptr<Incoming>& call, const std::shared_ptr<const pb::Request>& request);
+  std::string with_clock(std::string page, const pb::ReadBlocks& read) const;
   void pass_group_on(const std::shared_ptr<Incoming>& call, pb::Request request);
 
   NodeContext& node_;
   Catalog& catalog_;
   std::function<NodeId()> leader_;
+  ClockWitnesses witnesses_{node_.self.node};
   OpenSegments segments_{node_};
   StandIn stand_in_{node_, catalog_};
   std::mutex mutex_;

@@ -3,14 +3,12 @@
 #include "job/versions.h"
 #include "leader/tables/version_view.h"
 #include "leader/tables/views.h"
-#include "protocol/calls.h"
-#include "protocol/segment_names.h"
+#include "node/serving/holdings.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr int64_t kUnusedMs = 10'000;
-constexpr int64_t kListedMs = 5'000;
 
 bool may_concern_readers(std::string_view key) {
   return std::ranges::none_of(std::array{"report/", "closing/", "input/", "files/", "chunks/", "("},
@@ -31,42 +29,6 @@ class ReadOnlyTerm final : public Catalog::Term {
 
  private:
   RecordMap records_;
-};
-
-// Which nodes hold which segments, as far as they have answered.
-class Holdings {
- public:
-  explicit Holdings(NodeContext& node) : calls_(node.network, [] {}) {
-    pb::Request request;
-    request.mutable_list_segments();
-    const auto cluster = node.cluster.get();
-    for (NodeId peer = 0; peer < cluster->nodes.size(); ++peer)
-      calls_.start(peer, peer, request, {{}, silence_limit_ms(cluster->nodes.size()) / 2, Lane::kControl});
-  }
-
-  bool is_old() const { return steady_ms() - asked_ms_ > kListedMs; }
-
-  // If it `waits`, a node that is silent holds up only the segments that no other has.
-  void place(bool waits, pb::RangeView& range) {
-    constexpr int64_t kGraceMs = 20;
-    const std::vector<NodeId>& holders = holders_[to_key(range.segment())];
-    while (calls_.in_flight() > 0) {
-      const bool is_found = !holders.empty() || !waits || range.parts() == 0;
-      const auto finished = is_found
-                                ? calls_.next_within(std::max<int64_t>(0, asked_ms_ + kGraceMs - steady_ms()))
-                                : calls_.next();
-      if (!finished) break;
-      for (const pb::FileName& name : unpack_names(parse<pb::SegmentNames>(finished->reply.body)))
-        holders_[to_key(name)].push_back(static_cast<NodeId>(finished->tag));
-    }
-    range.mutable_holders()->Assign(holders.begin(), holders.end());
-    std::ranges::sort(*range.mutable_holders());
-  }
-
- private:
-  Calls calls_;
-  int64_t asked_ms_ = steady_ms();
-  std::map<FileKey, std::vector<NodeId>> holders_;
 };
 
 }  // namespace
@@ -121,30 +83,37 @@ void StandIn::load() {
   hold(loaded_->records.memory_bytes());
 }
 
-std::set<uint64_t> StandIn::versions_to_pin(const std::vector<Asking>& calls) const {
-  std::set<uint64_t> jobs;
+std::set<Opening> StandIn::versions_to_pin(const std::vector<Asking>& calls) const {
+  constexpr size_t kMostReaders = 128;  // a poll must stay short
+  std::set<Opening> opened;
   for (const Asking& one : calls) {
-    if (!one.request->has_open_table() || one.request->open_table().has_held_outline()) continue;
+    if (!one.request->has_open_table() || one.request->open_table().has_held_outline() ||
+        one.request->open_table().has_held_takedowns())
+      continue;
     const Records& records = loaded_->records;
     const pb::OpenTable& open = one.request->open_table();
+    const auto add = [&](uint64_t job) {
+      opened.insert({job, opened.size() < kMostReaders ? open.reader() : 0});
+    };
     try {
       if (const auto view = find_view(records, open.name())) {
-        for (const std::string& table : view->tables())
-          jobs.insert(current_version(records.table(table)).job());
+        for (const std::string& table : view->tables()) add(current_version(records.table(table)).job());
       } else {
-        jobs.insert(version_named(records, open).job());
+        add(version_named(records, open).job());
       }
     } catch (const Error&) {
       // Its answer will say what is wrong.
     }
   }
-  return jobs;
+  return opened;
 }
 
 std::string StandIn::answer(const pb::Request& request) {
   Loaded& loaded = *loaded_;
   if (request.has_read_hidden())
     return loaded.hidden.read(request.read_hidden(), steady_ms()).SerializeAsString();
+  if (request.open_table().has_held_takedowns())
+    return view_takedowns(loaded.records, loaded.hidden, request.open_table()).SerializeAsString();
   const auto view_of = [&](uint64_t job) {
     if (!loaded.versions.contains(job))
       loaded.versions.emplace(job, load_version(loaded.records, job, &loaded.layers)).first->second.add_up();
@@ -153,6 +122,14 @@ std::string StandIn::answer(const pb::Request& request) {
     const bool waits = request.has_open_table() && !request.open_table().has_held_outline();
     return VersionView(loaded.versions.at(job), std::bind_front(&Holdings::place, &*loaded.holdings, waits));
   };
+  if (const pb::Locate& wanted = request.locate_spread(); request.has_locate_spread()) {
+    const pb::RangeView range = view_of(wanted.job()).range(wanted.range());
+    if (range.segment().job() != wanted.job()) fail(Fault::kMissing, "that range has no spread copy");
+    pb::SpreadView view = loaded.holdings->find_spread_copy(range);
+    *view.mutable_bounds() =
+        Bounds::of_range(loaded.versions.at(wanted.job()).splitters, wanted.range()).to_message();
+    return view.SerializeAsString();
+  }
   if (request.has_open_group())
     return view_of(request.open_group().job()).group(request.open_group().number()).SerializeAsString();
   const pb::OpenTable& open = request.open_table();

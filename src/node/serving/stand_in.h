@@ -28,7 +28,7 @@ class StandIn {
 
   void answer_all();
   void load();
-  std::set<uint64_t> versions_to_pin(const std::vector<Asking>& calls) const;
+  std::set<Opening> versions_to_pin(const std::vector<Asking>& calls) const;
   std::string answer(const pb::Request& request);
   void hold(uint64_t bytes);
 

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+
+#include "client/reading/taken_down.h"
+#include "delta/removals.h"
+
+namespace prefixsort {
+
+// Tells a long read of the takedowns that have come since it began. Thread-safe.
+class TakedownWatch {
+ public:
+  TakedownWatch(ClusterClient& client, const pb::TableSummary& opened, const pb::Bounds& bounds);
+
+  const std::string& name() const { return request_.open_table().name(); }
+  // All that was hidden about a second ago, or null if that has never changed. While neither a leader nor
+  // the keepers answer, it goes by what it last heard.
+  std::shared_ptr<const TakenDown> changed();
+
+ private:
+  ClusterClient& client_;
+  std::mutex mutex_;
+  pb::Request request_;
+  int64_t next_ms_;
+  std::shared_ptr<const TakenDown> changed_;
+};
+
+// Ends a read rather than let it give a key that was taken down meanwhile. To leave that key out would make
+// an answer that the table has never had.
+class TakedownGuard {
+ public:
+  explicit TakedownGuard(TakedownWatch* watch = nullptr) : watch_(watch) {}
+
+  // Takes each key that is about to be given, in order.
+  void pass(std::string_view key) {
+    constexpr size_t kLookEveryBytes = 32 << 10;
+    if (watch_ == nullptr) return;
+    bytes_ += key.size() + 1;
+    if (bytes_ > kLookEveryBytes) look(key);
+    if (matcher_ && matcher_->matches(key)) refuse();
+  }
+
+ private:
+  void look(std::string_view key);
+  [[noreturn]] void refuse() const;
+
+  TakedownWatch* watch_;
+  size_t bytes_ = 0;
+  std::shared_ptr<const TakenDown> hidden_;
+  std::optional<HiddenKeyMatcher> matcher_;
+};
+
+}  // namespace prefixsort
