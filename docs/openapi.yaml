@@ -466,6 +466,8 @@ paths:
     get:
       summary: Whether a leader answers this node, so that it can serve. If not, 503.
       security: []
+      parameters:
+        - {name: for, in: query, description: "With `reads`, a keeper may answer in the leader's place", schema: {const: reads}}
       responses:
         "200":
           description: It can serve
