@@ -8,7 +8,7 @@ Found by a tester, a model.
 
 **Fix.** A reader opens under a random id, and tells the leader when it has ended. If that message is lost, the pin lapses as before. A count in place of ids would let a reader that a keeper had served end another's pin, and a shorter first pin would cut off a reader that is paused early.
 
-This is only part of a fix, and the case still showed on a loaded machine. The likely cause is that a keeper answers when the leader is some tens of milliseconds late, and a keeper's pin has no reader's id.
+The case still showed after that. The first guess was that a keeper answers when the leader is late, and its pins had no reader's id. They have one now, but that was not enough: `cat` left its process at once, without ending its read. A reader that is killed, as by a closed pipe, still leaves its pin to lapse.
 
 **Test.** The case `reads/short_reads_refuse_appends`. `pins_test.cpp` has the rule.
 

@@ -42,8 +42,8 @@ void define_cat(CLI::App& program) {
   command.callback([options, load_cluster = add_cluster_option(command)] {
     keep_freed_memory();
     ClusterClient client(load_cluster());
-    TableRead read(client, options->table, options->selection);
-    read.write_lines(write_to_output, usable_cores());
+    // The read ends first, or its version would stay pinned.
+    TableRead(client, options->table, options->selection).write_lines(write_to_output, usable_cores());
     // Nothing is buffered, and stopping the threads in turn would take a twentieth of a look-up.
     std::_Exit(0);
   });

@@ -36,6 +36,7 @@ UNDONE = "was then rolled back or removed"
 ABANDONED = "the client went away while it was loading"
 GUARDS = ("--allow-empty", "--max-shrink", "was expected")
 NO_TABLE = "there is no table named"
+TAKEN_DOWN = "were taken down during this read"
 DISK_ERRORS = ("No space left", "Input/output error")
 
 
@@ -300,6 +301,9 @@ class Checker:
             return self.was_undone(event, event["start"])
         if event["kind"] == "submit":
             return is_merge(event) and (found_no_table(event) or self.was_undone(event, event["start"]))
+        if TAKEN_DOWN in event["errors"]:
+            added = (one for one in self.of_kind("takedown") if "removed" in one)
+            return any(one["start"] < event["end"] and event["start"] < one["end"] for one in added)
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]
 
     def may_lack_table(self, merge: Event) -> bool:

@@ -3,12 +3,14 @@
 import contextlib
 import http.client
 import json
+import math
 import shutil
 import subprocess
 from collections.abc import Callable
 from random import Random
 from typing import NamedTuple
 
+from .checker import TAKEN_DOWN
 from .ledger import Books, Keys, Read, difference, digest_of, shown
 from .other_reads import connect
 from .record import PROGRESS_LIMIT_S
@@ -35,6 +37,7 @@ class Desk:
 
     def __init__(self, bed: Testbed) -> None:
         self.bed = bed
+        self.hiding_until = 0.0  # the end of the last `takedown add`
 
     def note(self, asked: str, start: float, answer: Answer) -> Answer:
         said = answer.said if answer.status < 400 else answer.body.decode(errors="replace")
@@ -45,9 +48,13 @@ class Desk:
 
     def command(self, *words: object, text: bytes = b"") -> Answer:
         start, line = self.bed.record.now(), [*map(str, words), "--cluster", str(self.bed.file)]
+        if hides := words[:2] == ("takedown", "add"):
+            self.hiding_until = math.inf
         done = subprocess.run(
             [self.bed.setup.binary, *line], input=text, capture_output=True, timeout=2 * PROGRESS_LIMIT_S
         )
+        if hides:
+            self.hiding_until = self.bed.record.now()
         answer = Answer(done.returncode, done.stdout, done.stderr.decode())
         self.note(" ".join(line[:-2]), start, answer)
         expect(done.returncode in (0, 1), f"{words} ended with {done.returncode}: {answer.said}")
@@ -99,7 +106,8 @@ class Patron:
         is_missing = code == 1 and not text and any(sign in said for sign in MISSING)
         if code == 0 or text or is_missing:
             self.add(start, " ".join(map(str, words)), due, None if is_missing else text, code == 0)
-        expect(code == 0 or is_missing or not self.must_succeed, f"{words} failed: {said}")
+        is_overtaken = TAKEN_DOWN in said and start < self.desk.hiding_until
+        expect(code == 0 or is_missing or is_overtaken or not self.must_succeed, f"{words} failed: {said}")
         return code == 0
 
     def look_up(self, dice: Random, node: Node) -> None:

@@ -1,5 +1,6 @@
-"""Slow readers of a table, of a view of it and of its changes have begun, over HTTP and by `cat`. Then its last
-key is taken down, and two seconds later they read on. In the control, the takedown hides none of its keys.
+"""Slow readers of a table, of a view of it and of its changes have begun, over HTTP and by `cat`. Then its
+last key is taken down, and two seconds later they read on. In the control, the takedown hides none of its
+keys.
 
 None may give that key, or seem to have ended well. A takedown of other keys must cost them nothing."""
 
