@@ -75,6 +75,35 @@ def test_a_backup_restores_every_table_version_dataset_and_takedown(make_hosts, 
         assert hosts.run("cat", "again").stdout == b"a\nb\n"
 
 
+def test_a_job_goes_on_after_the_backup_and_a_node_without_one_is_repaired(make_hosts, tmp_path):
+    hosts = make_hosts(len(MACHINES))
+    hosts.run("submit", "t", "-", "--mirror", "before-commit", "--part-size", "4K", stdin=b"".join(FIRST))
+    hosts.run("load", "d", "-", stdin=b"".join(reversed(SECOND)))
+    # An open upload keeps the job from ending before the stop.
+    upload = hosts.spawn("submit", "u", stdin=subprocess.PIPE)
+    ahead = upload.stderr.readline().split()[1].decode()
+    job = hosts.run("submit", "u", "--dataset", "d", "--detach").stdout.decode().strip()
+    stop(hosts)
+    upload.kill()
+    upload.wait()
+    (backups := tmp_path / "backups").mkdir()
+    follow("Back up a whole cluster", hosts, backups)
+    hosts.start(*MACHINES)
+    hosts.run("job", "cancel", ahead, check=False)
+    hosts.run("job", "wait", job)
+    assert hosts.run("cat", "u").stdout == b"".join(SECOND)
+
+    stop(hosts)
+    follow("Restore a whole cluster", hosts, backups)
+    hosts.destroy(3)
+    hosts.start(*MACHINES)
+    hosts.await_healthy()
+    wait_until(lambda: hosts.run("verify", "t", check=False).returncode == 0, "the table to be read", 60)
+    wait_until(lambda: re.search(rb"^t .*mirrored", hosts.run("ls").stdout, re.MULTILINE), "the repair", 60)
+    hosts.destroy(0)
+    assert hosts.run("cat", "t").stdout == b"".join(FIRST)
+
+
 def test_status_says_if_new_hosts_have_too_little_memory_for_a_backup(make_hosts, tmp_path):
     hosts = make_hosts(len(MACHINES), memory="2G")
     (tmp_path / "hidden").write_bytes(b"".join(b"%d/%s\n" % (n, b"x" * 1000) for n in range(8000)))

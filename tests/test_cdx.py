@@ -104,6 +104,17 @@ def test_queries(api, kind, query, found):
     assert search(api, kind, query) == [line(kind, number) for number in found]
 
 
+@pytest.mark.parametrize(
+    "query", ["", "&showNumPages=true", "&page=0", "&limit=3&showResumeKey=true", "&collapse=urlkey"]
+)
+def test_every_node_gives_the_same_answer(api, shared_cluster, query):
+    answers = [
+        Api(shared_cluster, node).get(f"/v1/tables/cdxj/cdx?url=*.example.org{query}")
+        for node in range(shared_cluster.nodes)
+    ]
+    assert answers[0] and all(answer == answers[0] for answer in answers)
+
+
 @pytest.mark.parametrize("kind", ["cdx", "cdxj"])
 def test_output(api, kind):
     fields = {"urlkey": "org,example)/a", "timestamp": "20140101000000"}

@@ -1,6 +1,7 @@
 """Changes to a running cluster: racks lost, keepers replaced, hosts added, secrets rotated."""
 
 import contextlib
+import http.client
 import json
 import shutil
 import signal
@@ -296,6 +297,36 @@ def test_secrets_are_rotated_with_no_failed_read_and_the_old_ones_end(tmp_path):
         hosts.kill(0, 1, 2, 3)
         hosts.start(0, 1, 2, 3)
         assert tables(hosts) == ["t", "u"]
+
+
+def test_once_a_rotation_is_finished_open_connections_of_the_old_secrets_get_nothing(tmp_path):
+    def status_on(connection, path, headers):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", path, headers=headers)
+            (response := connection.getresponse()).read()
+            return response.status
+        return None
+
+    with Hosts(tmp_path, 3) as hosts:
+        hosts.file.write_text(hosts.file.read_text().replace('"tls": false', '"tls": true'))
+        hosts.start(0, 1, 2)
+        hosts.await_healthy()
+        commit(hosts, "t")
+        old = shutil.copytree(hosts.file.parent, tmp_path / "old") / "secrets"
+        hosts.run("cluster", "rotate")
+        hosts.await_healthy()
+        context = ssl.create_default_context(cafile=hosts.file.parent / "secrets" / "ca.pem")
+        context.load_cert_chain(old / "cert.pem", old / "key.pem")
+        token = {"Authorization": f"Bearer {(old / 'token').read_text().strip()}"}
+        calls = [
+            (http.client.HTTPSConnection(hosts.host(machine), port, timeout=30, context=context), *request)
+            for machine in range(3)
+            for port, *request in [(7401, "/v1/tables/t/keys", token), (7402, "/version", {})]
+        ]
+        wait_until(lambda: all(status_on(*call) == 200 for call in calls), "the old secrets to serve")
+        hosts.run("cluster", "rotate", "--finish")
+        assert 200 not in [status_on(*call) for call in calls]
+        assert not any(etcd_accepts(hosts, old, machine) for machine in range(3))
 
 
 @pytest.mark.timed

@@ -7,6 +7,7 @@ import os
 import random
 import re
 import socket
+import subprocess
 import time
 from pathlib import Path
 from urllib.parse import urlencode
@@ -115,6 +116,27 @@ def test_an_answer_that_the_disk_changes_breaks_off(small):
     with pytest.raises(http.client.IncompleteRead) as broken:
         answer.read()
     assert keys.startswith(broken.value.partial)
+
+
+def test_a_wait_for_a_job_ends_when_its_client_closes(small):
+    api = Api(small)
+    client = small.start("submit", "awaited", stdin=subprocess.PIPE)
+    job = client.stderr.readline().split()[1].decode()
+
+    def status_of_a_short_wait():
+        return api.open("GET", f"/v1/jobs/{job}?wait=100ms").status
+
+    def wait_once_more():
+        polls.append(api.connect())
+        polls[-1].request("GET", f"/v1/jobs/{job}?wait=60s", None, {"Authorization": f"Bearer {api.token}"})
+        return status_of_a_short_wait() == 503
+
+    polls: list[http.client.HTTPConnection] = []
+    wait_until(wait_once_more, "the waits to take all places")
+    for poll in polls:
+        poll.close()
+    wait_until(lambda: status_of_a_short_wait() == 200, "a free place", 20)
+    client.communicate(timeout=60)
 
 
 def test_waits_for_a_job_leave_room_for_reads(small):

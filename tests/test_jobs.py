@@ -212,6 +212,25 @@ def test_a_cancelled_job_commits_nothing(shared_cluster, name):
     assert name not in table_names(shared_cluster)
 
 
+def test_wait_and_cancel_exit_by_the_verdict(shared_cluster, name):
+    client = shared_cluster.start("load", name, stdin=subprocess.PIPE)
+
+    def open_loads():
+        jobs = shared_cluster.json("job", "list", "--json")["jobs"]
+        return [job["job"] for job in jobs if job["state"] == "loading" and name in job.values()]
+
+    load = wait_until(open_loads, "the load")[0]
+    shared_cluster.run("job", "cancel", load)
+    client.communicate(b"late\n", timeout=60)
+    assert client.returncode == shared_cluster.run("job", "wait", load, check=False).returncode == 1
+    assert shared_cluster.run("submit", name, "--dataset", name, check=False).returncode == 1
+
+    committed = submit(shared_cluster, name, keys=[b"a"])["job"]
+    assert shared_cluster.run("job", "cancel", committed, check=False).returncode == 1
+    shared_cluster.run("job", "wait", committed)
+    assert shared_cluster.run("cat", name).stdout == b"a\n"
+
+
 def test_several_datasets_in_one_job_and_one_more_the_next_night(shared_cluster, name):
     texts = [b"".join(b"%d of %d\n" % (key, night) for key in range(20_000)) for night in range(3)]
     words = []

@@ -122,6 +122,13 @@ def test_nodes_write_only_below_their_output_roots(site, make_cluster, tmp_path)
         assert not list(outside.iterdir()) and not proxy.requests
 
 
+def test_nodes_have_no_output_root_by_default(shared_cluster):
+    shared_cluster.run("submit", "unexported", stdin=b"a\n")
+    target = shared_cluster.inputs / "unexported"
+    done = shared_cluster.run("export", "unexported", target, "--shared", check=False)
+    assert done.returncode == 1 and b"output root" in done.stderr and not target.exists()
+
+
 @both_kinds
 def test_a_killed_export_shows_nothing_and_resumes(site, kind):
     options = ["--format", "zipnum", "--parts", 200]

@@ -204,3 +204,10 @@ def test_what_would_not_do_as_meant_is_refused(nodes, name):
     assert read(nodes, name) == [b"a", b"b"]
     assert len(nodes.json("takedown", "list", name, "--json")["takedowns"]) == 1
     assert b"1 of 2 listed keys" in nodes.run("takedown", "add", name, "--keys=-", stdin=b"a \nb\n").stderr
+
+
+def test_adding_a_list_says_how_many_of_its_first_keys_matched_nothing(nodes, tmp_path):
+    submit(nodes, "sampled", keys=KEYS)
+    (tmp_path / "list").write_bytes(as_lines([b"absent", *KEYS[:19]]))
+    said = nodes.run("takedown", "add", "sampled", "--keys", tmp_path / "list").stderr
+    assert b"1 of 20 listed keys that were looked up matched nothing" in said
