@@ -217,9 +217,9 @@ def test_wait_and_cancel_exit_by_the_verdict(shared_cluster, name):
 
     def open_loads():
         jobs = shared_cluster.json("job", "list", "--json")["jobs"]
-        return [job["job"] for job in jobs if job["state"] == "loading" and name in job.values()]
+        return [job["job"] for job in jobs if job["state"] == "loading" and not job["table"]]
 
-    load = wait_until(open_loads, "the load")[0]
+    load = wait_until(open_loads, "the load")[-1]
     shared_cluster.run("job", "cancel", load)
     client.communicate(b"late\n", timeout=60)
     assert client.returncode == shared_cluster.run("job", "wait", load, check=False).returncode == 1
