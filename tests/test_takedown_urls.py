@@ -70,3 +70,10 @@ def test_a_pattern_that_would_hide_more_than_it_names_is_refused(shared_cluster,
         done = shared_cluster.run("takedown", "add", table, "--url", pattern, check=False)
         assert done.returncode == 2 and b"--keys" in done.stderr, pattern
     assert shared_cluster.run("cat", table).stdout == b"".join(LINES)
+
+
+def test_a_numbered_www_hides_no_neighbours_under_a_suffix_of_two_labels(shared_cluster):
+    lines = [b"uk,co,bbc)/ 2014 u m 200 D 9", b"uk,co,www4711,a)/ 2014 u m 200 D 9"]
+    submit(shared_cluster, "co-uk", keys=lines)
+    shared_cluster.run("takedown", "add", "co-uk", "--url", "*.www4711.co.uk")
+    assert shared_cluster.run("cat", "co-uk").stdout.splitlines() == lines[:1]

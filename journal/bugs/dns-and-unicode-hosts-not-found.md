@@ -6,7 +6,7 @@
 
 **Fix.** A `dns:` URL that has no line is tried under the Java key, for lines whose URL starts with `dns:`. utf8proc normalises hosts; its NFKC with case folding stands in for RFC 3491, from which it differs for letters that are newer than Unicode 3.2.
 
-**Test.** `tests/test_cdx_lines.py`, and `src/http/cdx/surt_test.cpp`.
+**Test.** `tests/test_cdx_lines.py`, and `src/cdx/surt_test.cpp`.
 
 **Cost.** A new library, linked statically.
 

@@ -6,7 +6,7 @@ Found by a tester, a model. **It is fixed.**
 
 **Cause.** [An earlier fix](folder-takedown-leaves-its-pages.md) added the prefix `?__wb_method=`. A key sorts the URL's query and the body together, so that prefix names other URLs too.
 
-**Fix.** That prefix is undone, since the next `submit` leaves hidden keys out for good. So a URL's POST captures are again not covered, which is the open `page-takedown-leaves-its-posts`.
+**Fix.** That prefix is undone, since the next `submit` leaves hidden keys out for good. A URL's POST captures are now [told by their `url` field](page-takedown-leaves-its-posts.md).
 
 **Test.** The case `page-takedown-hides-other-posts`, which failed with that prefix.
 

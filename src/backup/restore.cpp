@@ -98,7 +98,7 @@ pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const Restor
   const Pin pin(client, submit.job());
   try {
     *submit.mutable_plan()->mutable_takedowns() =
-        stage_missing_takedowns(client, spec.table(), contents.takedowns(), submit.job()).takedowns();
+        stage_missing_takedowns(client, spec.table(), contents.takedowns(), submit.job());
   } catch (const Error& error) {
     fail_load(client, submit.job(), error);
     if (error.fault() != Fault::kBadInput) throw;

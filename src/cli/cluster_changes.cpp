@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/ascii.h"
 #include "catalog/config/grants.h"
 #include "catalog/config/topology.h"
 #include "cli/cluster_option.h"
@@ -13,7 +14,6 @@
 #include "cluster/layout.h"
 #include "cluster/replace.h"
 #include "cluster/rotation.h"
-#include "http/ascii.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {

@@ -5,7 +5,6 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "client/takedowns.h"
-#include "http/cdx/surt.h"
 
 namespace prefixsort {
 namespace {
@@ -22,9 +21,8 @@ struct TakedownOptions {
 
 void add(ClusterClient& client, const TakedownOptions& options) {
   NewTakedown takedown(client, options.table);
-  std::set<std::string> prefixes(options.prefixes.begin(), options.prefixes.end());
-  for (const std::string& url : options.urls) prefixes.merge(prefixes_of_urls(url));
-  for (const std::string& prefix : prefixes) takedown.add_prefix(prefix);
+  for (const std::string& prefix : options.prefixes) takedown.add_prefix(prefix);
+  for (const std::string& url : options.urls) takedown.add_urls(url);
   if (!options.lists.empty()) {
     const InputPieces lists = open_files(options.lists);
     while (std::optional<InputPiece> list = lists()) takedown.add_list(std::move(*list));
@@ -34,7 +32,7 @@ void add(ClusterClient& client, const TakedownOptions& options) {
     if (const auto [keys, absent] = takedown.sample(); absent > 0)
       tell("{} of {} that were looked up matched nothing in {}", absent, format_count(keys, "listed key"),
            options.table);
-    if (prefixes.empty()) return;
+    if (options.prefixes.empty() && options.urls.empty()) return;
     const uint64_t keys = takedown.count_under_prefixes();
     tell("its prefixes hide {} of {}{}", format_count(keys, "key"), options.table,
          keys > 0 ? "" : "; to hide a host, give --url 'example.org/*'");

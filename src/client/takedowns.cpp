@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/clock.h"
+#include "cdx/surt.h"
 #include "client/reading/table_set.h"
 #include "client/removal_lists.h"
 #include "input/decoding/foreign_formats.h"
@@ -75,9 +76,11 @@ pb::TakedownList without_listed(const pb::TakedownList& list, const pb::Takedown
   };
   std::set<std::string> their_keys;
   std::set<std::string> their_prefixes;
+  std::set<std::string> their_urls;
   for (const pb::Takedown& other : others.takedowns()) {
     their_keys.merge(gather(other, &HiddenKeys::keys, {}));
     their_prefixes.merge(gather(other, &HiddenKeys::prefixes, {}));
+    their_urls.merge(gather(other, &HiddenKeys::urls, {}));
   }
   pb::TakedownList rest;
   for (const pb::Takedown& takedown : list.takedowns()) {
@@ -87,10 +90,12 @@ pb::TakedownList without_listed(const pb::TakedownList& list, const pb::Takedown
     }
     const auto keys = gather(takedown, &HiddenKeys::keys, their_keys);
     const auto prefixes = gather(takedown, &HiddenKeys::prefixes, their_prefixes);
-    if (keys.empty() && prefixes.empty()) continue;
+    const auto urls = gather(takedown, &HiddenKeys::urls, their_urls);
+    if (keys.empty() && prefixes.empty() && urls.empty()) continue;
     pb::Takedown& shorter = *rest.add_takedowns() = takedown;
     shorter.set_key_count(keys.size());
-    *shorter.mutable_hidden() = HiddenKeys::to_message(keys, prefixes);
+    *shorter.mutable_hidden() = HiddenKeys::to_message(keys, prefixes, urls);
+    their_urls.insert(urls.begin(), urls.end());
     their_keys.insert(keys.begin(), keys.end());
     their_prefixes.insert(prefixes.begin(), prefixes.end());
   }
@@ -112,6 +117,13 @@ void NewTakedown::insert(std::string_view key, std::set<std::string>& into) {
 void NewTakedown::add_prefix(const std::string& prefix) {
   check_prefix(prefix);
   insert(prefix, prefixes_);
+}
+
+void NewTakedown::add_urls(std::string_view pattern) {
+  for (const std::string& prefix : prefixes_of_urls(pattern)) {
+    add_prefix(prefix);
+    if (!prefix.ends_with('?') || stem_of(prefix) != prefix) urls_.insert(prefix);
+  }
 }
 
 void NewTakedown::add_key(std::string_view key) {
@@ -168,6 +180,24 @@ uint64_t NewTakedown::count_under_prefixes(const std::function<void(const std::s
     for (TableSet::Member* one : tables.members())
       keys += one->seeker.trim(one->table.everything(), bounds).keys;
   }
+  const HiddenKeys hidden(HiddenKeys::to_message({}, prefixes_, urls_));
+  std::set<std::string> stems;
+  for (KeyList::Cursor url(hidden.urls); url.next();) stems.emplace(stem_of(url.entry().key));
+  for (const std::string& stem : stems) {
+    KeyBounds bounds;
+    bounds.keep_prefix(stem);
+    const TableSet tables(client_, table_, {.bounds = bounds, .watcher = check, .permit = permit});
+    for (TableSet::Member* one : tables.members()) {
+      KeyMatcher counted(KeyList::Cursor(hidden.keys), KeyList::Cursor(hidden.prefixes));
+      UrlMatcher urls(hidden.urls, stem);
+      for (TableCursor line(one->table,
+                            {.slices = one->table.everything(), .bounds = bounds, .as_stored = true});
+           line.next();) {
+        check(ReadStep::kGoOn);
+        if (!counted.matches(line.entry().key) && urls.matches(line.entry().key)) keys += line.entry().count;
+      }
+    }
+  }
   return keys;
 }
 
@@ -202,7 +232,7 @@ pb::Takedown NewTakedown::commit(const std::string& reason) {
   pb::Takedown takedown;
   takedown.set_reason(reason);
   takedown.set_key_count(keys_.size());
-  *takedown.mutable_hidden() = HiddenKeys::to_message(keys_, prefixes_);
+  *takedown.mutable_hidden() = HiddenKeys::to_message(keys_, prefixes_, urls_);
   return add(client_, table_, std::move(takedown), permitted_);
 }
 
@@ -237,10 +267,10 @@ pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::stri
   return fetch_takedowns_in_force(client, table);  // one has just been lifted
 }
 
-pb::TakedownList stage_missing_takedowns(ClusterClient& client, const std::string& table,
-                                         const pb::TakedownList& list, uint64_t job) {
+pb::RestoredTakedowns stage_missing_takedowns(ClusterClient& client, const std::string& table,
+                                              const pb::TakedownList& list, uint64_t job) {
   pb::TakedownList staged;
-  if (list.takedowns().empty()) return staged;
+  if (list.takedowns().empty()) return {};
   const pb::TakedownList own = fetch_takedowns_in_force(client, table);
   // Two that are alike must both be lifted.
   std::multiset<std::string> held;
@@ -261,11 +291,18 @@ pb::TakedownList stage_missing_takedowns(ClusterClient& client, const std::strin
   }
   if (kMemoryPerHiddenByte * listed_bytes > client.cluster().memory_bytes)
     staged = without_listed(staged, own);
+  pb::RestoredTakedowns restored;
+  restored.set_first_request(random_id());
   for (pb::Takedown& takedown : *staged.mutable_takedowns()) {
-    takedown.set_request(random_id());
-    send_pieces(client, table, {}, takedown, job);
+    takedown.set_request(restored.first_request() + restored.count());
+    takedown.set_staged_for(job);
+    if (takedown.hidden().ByteSizeLong() > kPieceBytes) send_pieces(client, table, {}, takedown, job);
+    pb::TakedownRequest request;
+    *request.mutable_add() = std::move(takedown);
+    ask(client, table, {}, std::move(request));
+    restored.set_count(restored.count() + 1);
   }
-  return staged;
+  return restored;
 }
 
 Json takedown_json(const pb::Takedown& takedown) {

@@ -17,6 +17,7 @@ class NewTakedown {
   NewTakedown(ClusterClient& client, std::string table, Permitted permitted = {});
 
   void add_prefix(const std::string& prefix);
+  void add_urls(std::string_view pattern);  // as for prefixes_of_urls
   void add_key(std::string_view key);
   void add_list(InputPiece list);
   // Returns once it is durable and in force.
@@ -28,7 +29,7 @@ class NewTakedown {
     uint64_t absent = 0;
   };
   Sample sample();
-  // How many keys of the current version start with one of the prefixes. Throws if it cannot tell soon.
+  // How many keys of the current version its prefixes and URLs hide. Throws if it cannot tell soon.
   // `permit` is as for a TableSet.
   uint64_t count_under_prefixes(const std::function<void(const std::string&)>& permit = [](auto&) {});
 
@@ -43,6 +44,7 @@ class NewTakedown {
   uint64_t node_memory_bytes_ = client_.cluster().memory_bytes;
   std::set<std::string> keys_;
   std::set<std::string> prefixes_;
+  std::set<std::string> urls_;  // those of the prefixes that stand for URLs
   uint64_t bytes_ = 0;
 };
 
@@ -52,10 +54,10 @@ pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint
                            const Permitted& permitted = {});
 // With their keys.
 pb::TakedownList fetch_takedowns_in_force(ClusterClient& client, const std::string& table);
-// Stores the pieces of those of such a list that hide other keys than each one in force does, and returns
-// them for the commit of that restore to add.
-pb::TakedownList stage_missing_takedowns(ClusterClient& client, const std::string& table,
-                                         const pb::TakedownList& list, uint64_t job);
+// Stages those of such a list that hide other keys than each one in force does, for the commit of that
+// restore to add.
+pb::RestoredTakedowns stage_missing_takedowns(ClusterClient& client, const std::string& table,
+                                              const pb::TakedownList& list, uint64_t job);
 
 Json takedown_json(const pb::Takedown& takedown);
 Json takedowns_json(const pb::TakedownList& list);

@@ -4,12 +4,14 @@
 
 #include "base/error.h"
 #include "base/size.h"
+#include "delta/hidden_urls.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {
 
 pb::HiddenKeys HiddenKeys::to_message(const std::set<std::string>& keys,
-                                      const std::set<std::string>& prefixes) {
+                                      const std::set<std::string>& prefixes,
+                                      const std::set<std::string>& urls) {
   const auto stored = [](const std::set<std::string>& sorted) {
     KeyList list;
     for (const std::string& key : sorted) list.add(key, 1);
@@ -18,14 +20,13 @@ pb::HiddenKeys HiddenKeys::to_message(const std::set<std::string>& keys,
   pb::HiddenKeys message;
   message.set_keys(stored(keys));
   message.set_prefixes(stored(prefixes));
+  if (const KeyList list = list_urls(urls); list.size() > 0) message.set_urls(list.stored());
   return message;
 }
 
-uint64_t HiddenKeys::listed_bytes() const {
+uint64_t HiddenKeys::listed_bytes(const KeyList& list) {
   uint64_t bytes = 0;
-  for (const KeyList* list : {&keys, &prefixes}) {
-    for (KeyList::Cursor cursor(*list); cursor.next();) bytes += cursor.entry().key.size() + kBytesPerKey;
-  }
+  for (KeyList::Cursor cursor(list); cursor.next();) bytes += cursor.entry().key.size() + kBytesPerKey;
   return bytes;
 }
 
@@ -52,8 +53,12 @@ pb::HiddenKeys fetch_hidden(const pb::Hiding& hiding,
   }
 }
 
+uint64_t most_hidden_bytes(uint64_t node_memory_bytes) {
+  return std::min<uint64_t>(node_memory_bytes / kMemoryPerHiddenByte, 32 << 20);
+}
+
 void check_hidden_bytes(uint64_t listed_bytes, uint64_t node_memory_bytes) {
-  const uint64_t most_bytes = std::min<uint64_t>(node_memory_bytes / kMemoryPerHiddenByte, 32 << 20);
+  const uint64_t most_bytes = most_hidden_bytes(node_memory_bytes);
   if (listed_bytes <= most_bytes) return;
   fail(Fault::kBadInput,
        "the takedowns in force on a table may list {} on this cluster, with {} bytes more for each key, so "

@@ -13,7 +13,16 @@ bool goes_on_with_cr(std::optional<std::string_view> listed, std::string_view ke
   return listed && listed->size() > key.size() && (*listed)[key.size()] == '\r' && listed->starts_with(key);
 }
 
+std::optional<std::string_view> first_of(std::optional<std::string_view> one,
+                                         std::optional<std::string_view> other) {
+  return one && other ? std::min(one, other) : std::max(one, other);
+}
+
 }  // namespace
+
+std::optional<std::string_view> HiddenKeyMatcher::first_suspect(std::string_view least) {
+  return first_of(listed_.first_suspect(least), urls_.first_suspect(least));
+}
 
 // A prefix that lies far below `from` can still match, so those are read from the start.
 RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
@@ -27,9 +36,6 @@ RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
 }
 
 std::optional<std::string_view> RemovalFilter::first_suspect(std::string_view least) {
-  const auto first_of = [](auto one, auto other) {
-    return one && other ? std::min(one, other) : std::max(one, other);
-  };
   const auto suspect = first_of(listed_.first_suspect(least), taken_down_.first_suspect(least));
   const auto marked = marked_ ? marked_->first_suspect(with_mark(least)) : std::nullopt;
   if (!marked || !marked->starts_with(kByteOrderMark)) return suspect;

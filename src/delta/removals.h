@@ -1,6 +1,7 @@
 #pragma once
 
 #include "delta/hidden_keys.h"
+#include "delta/hidden_urls.h"
 #include "exchange/origin/source_runs.h"
 #include "strings/pair_merge.h"
 
@@ -41,18 +42,24 @@ class KeyMatcher {
 };
 
 // The hidden keys must outlive it.
-struct HiddenKeyMatcher : KeyMatcher<KeyList::Cursor> {
-  explicit HiddenKeyMatcher(const HiddenKeys& hidden)
-      : KeyMatcher(KeyList::Cursor(hidden.keys), KeyList::Cursor(hidden.prefixes)) {}
-  // For keys from this one on. No prefix may start another, so only the last one before it can matter.
-  HiddenKeyMatcher(const HiddenKeys& hidden, std::string_view from)
-      : KeyMatcher(near(hidden.keys, from), near(hidden.prefixes, from)) {}
+class HiddenKeyMatcher {
+ public:
+  // For keys from this one on. Unless that is the first of all, no prefix may start another, so that only the
+  // last one before it can matter.
+  explicit HiddenKeyMatcher(const HiddenKeys& hidden, std::string_view from = "")
+      : listed_(near(hidden.keys, from), near(hidden.prefixes, from)), urls_(hidden.urls, from) {}
+
+  bool matches(std::string_view key) { return listed_.matches(key) || urls_.matches(key); }
+  std::optional<std::string_view> first_suspect(std::string_view least);
 
  private:
   static KeyList::Cursor near(const KeyList& list, std::string_view from) {
     return {list,
             std::max<size_t>(list.count_while([&](std::string_view key) { return key < from; }), 1) - 1};
   }
+
+  KeyMatcher<KeyList::Cursor> listed_;
+  UrlMatcher urls_;
 };
 
 // Hashes let a listed key that is found in several places count once. They cost sorting bytes: 4 KB a node.

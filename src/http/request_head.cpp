@@ -2,7 +2,7 @@
 
 #include <boost/beast/core/detail/base64.hpp>
 
-#include "http/ascii.h"
+#include "base/ascii.h"
 #include "http/http_error.h"
 #include "input/decoding/compression.h"
 

@@ -1,5 +1,4 @@
 #include "client/takedowns.h"
-#include "http/cdx/surt.h"
 #include "http/read_response.h"
 
 namespace prefixsort {
@@ -24,8 +23,7 @@ Json take_down(const ApiCall& call, const std::string& fields) {
     for (const Json& item : value.is_array() && name != "reason" ? value : Json::array({value})) {
       if (!item.is_string()) fail(Fault::kUsage, "'{}' takes only strings", name);
       const std::string text = item;
-      if (name == "urls")
-        for (const std::string& prefix : prefixes_of_urls(text)) takedown.add_prefix(prefix);
+      if (name == "urls") takedown.add_urls(text);
       if (name == "prefixes") takedown.add_prefix(text);
       if (name == "keys") takedown.add_key(text);
       if (name == "reason") reason = text;

@@ -4,8 +4,8 @@
 #include <charconv>
 #include <utility>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {

@@ -32,7 +32,7 @@ uint64_t parsed_bytes(const Records::Takedown& one) {
   constexpr uint64_t kEntryBytes = 600;
   constexpr uint64_t kReachBytes = 200;
   return kEntryBytes + (kReachBytes * one.record.reaches_size()) + one.record.reason().size() +
-         (2 * (one.hidden.keys.bytes() + one.hidden.prefixes.bytes()));
+         (2 * (one.hidden.keys.bytes() + one.hidden.prefixes.bytes() + one.hidden.urls.bytes()));
 }
 
 }  // namespace
@@ -71,6 +71,7 @@ Records::Records(std::unique_ptr<Catalog::Term> term, std::mutex& state_mutex)
     : term_(std::move(term)), state_mutex_(state_mutex) {
   for (Catalog::Records stored = term_->take_records(); !stored.empty(); stored.erase(stored.begin()))
     apply(stored.begin()->first, stored.begin()->second);
+  for (const uint64_t job : jobs_with("restored")) admit_takedowns(job);
 }
 
 std::string Records::content_of(std::string_view value) {
@@ -128,6 +129,7 @@ void Records::apply(const std::string& key, std::string_view value) {
     values_.erase(key);
     if (present) values_[key] = value;
     if (present && key.starts_with("takedown/")) index_takedown(parse<pb::Takedown>(content_of(value)));
+    if (present && key.starts_with("restored/")) admit_takedowns(std::stoull(name, nullptr, 16));
     if (present && key.starts_with("view/")) {
       const auto view = parse<pb::View>(content_of(value));
       views_[view.name()] = view;
@@ -143,22 +145,40 @@ std::map<std::string, uint64_t> Records::ids_of(const pb::Takedown& takedown) {
 }
 
 uint64_t Records::digest_of(const pb::HiddenKeys& hidden) {
-  return checksum(hidden.keys(), checksum(hidden.prefixes()));
+  return checksum(hidden.keys(), checksum(hidden.prefixes(), checksum(hidden.urls())));
 }
 
 void Records::index_takedown(pb::Takedown record) {
-  Takedown& held = takedowns_[record.request()];
+  Takedown& held = (record.staged_for() == 0 ? takedowns_ : staged_takedowns_)[record.request()];
   const pb::HiddenKeys hidden = hidden_of(record);
   held.hidden = HiddenKeys(hidden);
   held.listed_bytes = held.hidden.listed_bytes();
   held.digest = digest_of(hidden);
   record.clear_hidden();
   held.record = std::move(record);
-  for (const auto& [table, id] : ids_of(held.record)) takedowns_by_table_[table][id] = &held;
   memory_bytes_ += parsed_bytes(held);
+  if (held.record.staged_for() != 0) return;
+  for (const auto& [table, id] : ids_of(held.record)) takedowns_by_table_[table][id] = &held;
+}
+
+void Records::admit_takedowns(uint64_t job) {
+  const auto restored = get<pb::RestoredTakedowns>("restored", job).value_or(pb::RestoredTakedowns());
+  const Ids left_out = to_ids(restored.left_out());
+  for (uint64_t at = 0, next_id = restored.first_id(); at < restored.count(); ++at) {
+    if (std::ranges::binary_search(left_out, at)) continue;
+    const uint64_t id = next_id++;
+    auto staged = staged_takedowns_.extract(restored.first_request() + at);
+    if (!staged) continue;  // it has been stored with its id since
+    Takedown& held = takedowns_.insert(std::move(staged)).position->second;
+    held.restored_by = job;
+    held.record.clear_staged_for();
+    held.record.set_id(id);
+    takedowns_by_table_[held.record.table()][id] = &held;
+  }
 }
 
 void Records::unindex_takedown(uint64_t request) {
+  if (const auto staged = staged_takedowns_.extract(request)) memory_bytes_ -= parsed_bytes(staged.mapped());
   const auto held = takedowns_.extract(request);
   if (!held) return;
   for (const auto& [table, id] : ids_of(held.mapped().record)) takedowns_by_table_[table].erase(id);

@@ -22,7 +22,7 @@ namespace prefixsort {
 //   layer/ID      Manifest; see tables/manifests.h      unread/N  IdSet; see tables/inherited_pins.h
 //   dataset/NAME  the id of the load, as a varint
 //   removals/0    Removals     takedown/REQUEST  Takedown
-//   piece/REQUEST/N  TakedownPiece
+//   piece/REQUEST/N  TakedownPiece     restored/ID   RestoredTakedowns
 //   view/HASH     View, by the checksum of its name
 //   removed/HASH  Table without versions, likewise; see tables/table_changes.h
 //   roots/0       OutputRootList      appended/N    AppendRecord
@@ -95,12 +95,15 @@ class Records {
     HiddenKeys hidden;
     uint64_t listed_bytes = 0;  // of `hidden`
     uint64_t digest = 0;        // likewise
+    uint64_t restored_by = 0;   // while it takes its id from that job's RestoredTakedowns
   };
   // By their ids under one name. A table has those of its views too.
   using Takedowns = std::map<uint64_t, const Takedown*>;
   const Takedowns& takedowns(const std::string& table) const;
   const std::map<std::string, Takedowns>& takedowns_by_table() const { return takedowns_by_table_; }
   const std::map<uint64_t, Takedown>& takedowns_by_request() const { return takedowns_; }
+  // Those of restores that have not put them in force, by their requests.
+  const std::map<uint64_t, Takedown>& staged_takedowns() const { return staged_takedowns_; }
   // Each name that it has an id under, with that id.
   static std::map<std::string, uint64_t> ids_of(const pb::Takedown& takedown);
   const std::map<std::string, pb::View>& views() const { return views_; }
@@ -129,6 +132,7 @@ class Records {
   uint64_t held_bytes(const std::string& key) const;
   void apply(const std::string& key, std::string_view value);
   void index_takedown(pb::Takedown record);
+  void admit_takedowns(uint64_t job);
   void unindex_takedown(uint64_t request);
 
   std::unique_ptr<Catalog::Term> term_;
@@ -142,6 +146,7 @@ class Records {
   std::map<std::string, std::string> values_;  // the rest, as stored
   // These are in `values_` too.
   std::map<uint64_t, Takedown> takedowns_;
+  std::map<uint64_t, Takedown> staged_takedowns_;
   std::map<std::string, Takedowns> takedowns_by_table_;
   std::map<std::string, pb::View> views_;
 };

@@ -63,6 +63,8 @@ std::vector<KeyBounds> bounds_of(const HiddenKeys& hidden) {
   std::vector<KeyBounds> all;
   for (KeyList::Cursor prefix(hidden.prefixes); prefix.next();)
     all.emplace_back().keep_prefix(std::string(prefix.entry().key));
+  for (KeyList::Cursor url(hidden.urls); url.next();)
+    all.emplace_back().keep_prefix(std::string(stem_of(url.entry().key)));
   for (KeyList::Cursor key(hidden.keys); key.next();)
     all.push_back({std::string(key.entry().key), std::string(key.entry().key) + '\0'});
   std::ranges::sort(all, [](const KeyBounds& a, const KeyBounds& b) {

@@ -31,7 +31,7 @@ TakenDown::TakenDown(pb::Hiding hiding) : message(std::move(hiding)), keys(messa
   for (KeyList::Cursor prefix(keys.prefixes); prefix.next();)
     if (!last || !prefix.entry().key.starts_with(*last)) shortest.add(last.emplace(prefix.entry().key), 1);
   keys.prefixes = std::move(shortest);
-  bytes = message.ByteSizeLong() + (2 * (keys.keys.bytes() + keys.prefixes.bytes()));
+  bytes = message.ByteSizeLong() + (2 * (keys.keys.bytes() + keys.prefixes.bytes() + keys.urls.bytes()));
 }
 
 std::shared_ptr<const TakenDown> share_taken_down(ClusterClient& client, pb::Hiding hiding,

@@ -2,8 +2,8 @@
 
 #include <boost/regex.hpp>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "http/cdx/cdx_line.h"
+#include "cdx/cdx_line.h"
 #include "http/cdx/pattern.h"
 
 namespace prefixsort {

@@ -4,11 +4,11 @@
 #include <boost/regex.hpp>
 #include <chrono>
 
+#include "base/ascii.h"
 #include "base/clock.h"
 #include "base/error.h"
-#include "http/ascii.h"
+#include "cdx/surt.h"
 #include "http/cdx/cdx_time.h"
-#include "http/cdx/surt.h"
 
 namespace prefixsort {
 namespace {

@@ -4,9 +4,9 @@
 #include <charconv>
 #include <utility>
 
+#include "base/ascii.h"
 #include "base/checksum.h"
 #include "base/error.h"
-#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/keyed_hash.h"
-#include "http/cdx/cdx_line.h"
+#include "cdx/cdx_line.h"
 
 namespace prefixsort {
 

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <utility>
 
-#include "http/ascii.h"
+#include "base/ascii.h"
 
 namespace prefixsort {
 namespace {

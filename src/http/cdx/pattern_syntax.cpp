@@ -3,8 +3,8 @@
 #include <boost/regex.hpp>
 #include <map>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "cdx/cdx_line.h"
 #include "client/json.h"
-#include "http/cdx/cdx_line.h"
 #include "http/read_response.h"
 
 namespace prefixsort {

@@ -1,10 +1,10 @@
 #include "http/outback/captures.h"
 
+#include "base/ascii.h"
 #include "base/error.h"
+#include "cdx/cdx_line.h"
+#include "cdx/surt.h"
 #include "client/json.h"
-#include "http/ascii.h"
-#include "http/cdx/cdx_line.h"
-#include "http/cdx/surt.h"
 #include "strings/entry.h"
 
 namespace prefixsort {

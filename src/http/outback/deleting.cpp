@@ -2,11 +2,11 @@
 
 #include <set>
 
+#include "base/ascii.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
 #include "client/reading/table_read.h"
 #include "http/append_routes.h"
-#include "http/ascii.h"
 #include "http/http_error.h"
 #include "http/outback/answer.h"
 #include "http/outback/captures.h"

@@ -1,4 +1,4 @@
-#include "http/ascii.h"
+#include "base/ascii.h"
 #include "http/outback/answer.h"
 #include "http/outback/captures.h"
 

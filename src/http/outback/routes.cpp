@@ -1,6 +1,6 @@
+#include "base/ascii.h"
 #include "client/reading/table_set.h"
 #include "http/append_routes.h"
-#include "http/ascii.h"
 #include "http/http_error.h"
 #include "http/outback/answer.h"
 #include "http/outback/captures.h"

@@ -2,9 +2,9 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "base/ascii.h"
 #include "base/clock.h"
-#include "http/ascii.h"
-#include "http/cdx/surt.h"
+#include "cdx/surt.h"
 #include "http/outback/answer.h"
 
 // OpenWayback's query, as in q=type:urlquery+url:example.org. pywb speaks it too.

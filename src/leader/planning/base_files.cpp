@@ -34,7 +34,8 @@ Ids takedowns_to_apply(const Records& records, const pb::JobSpec& spec, uint64_t
   // A view's takedown only hides. One of release 0.8.0 was added when it did not touch the tables at all.
   Ids own = takedowns_in_force(records, spec.table());
   std::erase_if(own, [&](uint64_t id) {
-    return records.takedowns(spec.table()).at(id)->record.table() != spec.table();
+    const pb::Takedown& takedown = records.takedowns(spec.table()).at(id)->record;
+    return takedown.table() != spec.table() || takedown.was_of_view();
   });
   Ids ids;
   std::ranges::set_union(own, to_ids(reused.takedowns()), std::back_inserter(ids));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "delta/hidden_urls.h"
 #include "leader/tables/takedowns.h"
 
 namespace prefixsort {
@@ -34,16 +35,19 @@ pb::HiddenKeys HiddenLists::collect(const std::string& table, const Ids& takedow
                                     const Bounds& bounds) const {
   std::set<std::string> keys;
   std::set<std::string> prefixes;
+  std::set<std::string> urls;
   for (const auto* takedown : find_takedowns(records_, table, takedowns)) {
     const HiddenKeys& hidden = takedown->hidden;
     for (auto [at, end] = span_within(hidden.keys, bounds); at < end; ++at) keys.insert(hidden.keys.key(at));
+    for (auto [at, end] = urls_within(hidden.urls, bounds.from, bounds.to); at < end; ++at)
+      urls.insert(hidden.urls.key(at));
     for (KeyList::Cursor cursor(hidden.prefixes); cursor.next();) {
       const std::string_view prefix = cursor.entry().key;
       if (bounds.to && prefix >= *bounds.to) break;
       if (prefix >= bounds.from || bounds.from.starts_with(prefix)) prefixes.emplace(prefix);
     }
   }
-  return HiddenKeys::to_message(keys, prefixes);
+  return HiddenKeys::to_message(keys, prefixes, urls);
 }
 
 pb::Hiding HiddenLists::offer(const std::string& table, const Ids& takedowns, const Bounds& bounds,
@@ -52,8 +56,9 @@ pb::Hiding HiddenLists::offer(const std::string& table, const Ids& takedowns, co
   size_t most_bytes = 0;
   for (const auto* takedown : find_takedowns(records_, table, takedowns)) {
     const HiddenKeys& hidden = takedown->hidden;
-    for (const KeyList* list : {&hidden.keys, &hidden.prefixes}) {
-      const auto [begin, end] = span_within(*list, bounds);
+    for (const KeyList* list : {&hidden.keys, &hidden.prefixes, &hidden.urls}) {
+      const auto [begin, end] =
+          list == &hidden.urls ? urls_within(*list, bounds.from, bounds.to) : span_within(*list, bounds);
       count += end - begin;
       most_bytes += (end - begin) * list->longest_key_bytes();
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "leader/tables/views.h"
+
 namespace prefixsort {
 namespace {
 
@@ -31,6 +33,17 @@ class Scales {
   ListSizes added_;
   std::map<std::vector<std::string>, uint64_t> bytes_;
 };
+
+bool is_over_limit(const Records& records, const std::vector<std::string>& names,
+                   uint64_t node_memory_bytes) {
+  const uint64_t most_bytes = most_hidden_bytes(node_memory_bytes);
+  Scales scales(records, {});
+  return scales.exactly(names) > most_bytes || std::ranges::any_of(records.views(), [&](const auto& entry) {
+           const pb::View& view = entry.second;
+           return std::ranges::find_first_of(view.tables(), names) != view.tables().end() &&
+                  scales.of(view) > most_bytes;
+         });
+}
 
 }  // namespace
 
@@ -62,6 +75,20 @@ void check_lists_fit(const Records& records, const std::vector<std::string>& nam
       fail(error.fault(), "the tables of view {} count as one, and {}", name, error.what());
     }
   }
+}
+
+void check_takedown_fits(const Records& records, const std::string& name, uint64_t digest,
+                         uint64_t listed_bytes, uint64_t node_memory_bytes) {
+  constexpr uint64_t kShortBytes = 4 << 10;
+  const std::vector<std::string> names = name_and_tables(records, name);
+  if (listed_bytes <= kShortBytes && is_over_limit(records, names, node_memory_bytes)) {
+    for (const auto& [id, held] : records.takedowns(name))
+      if (held->record.lifted_unix_ms() == 0 && held->record.table() == name)
+        listed_bytes += held->listed_bytes;
+    return check_hidden_bytes(listed_bytes, node_memory_bytes);
+  }
+  check_hidden_bytes(listed_bytes + total_bytes(lists_in_force(records, {name})), node_memory_bytes);
+  check_lists_fit(records, names, {{digest, listed_bytes}}, node_memory_bytes);
 }
 
 uint64_t least_memory_for_takedowns(const Records& records) {

@@ -15,6 +15,11 @@ uint64_t total_bytes(const ListSizes& lists);
 // Throws kBadInput unless these names, and each view that has one, can be read with those lists added.
 void check_lists_fit(const Records& records, const std::vector<std::string>& names, const ListSizes& added,
                      uint64_t node_memory_bytes);
+// The same for a new takedown of a table or view. Release 0.8.0 gave each name a limit of its own, so an
+// upgrade can leave readers over the shared one. Such a name can still have short takedowns added, within its
+// own.
+void check_takedown_fits(const Records& records, const std::string& name, uint64_t digest,
+                         uint64_t listed_bytes, uint64_t node_memory_bytes);
 // With which a node would have accepted those that are in force.
 uint64_t least_memory_for_takedowns(const Records& records);
 

@@ -33,7 +33,10 @@ uint64_t last_id(const Records& records, const std::string& name) {
 }
 
 pb::Takedown as_stored(const Records& records, const Records::Takedown& held) {
-  return records.get<pb::Takedown>("takedown", held.record.request()).value_or(pb::Takedown());
+  auto takedown = records.get<pb::Takedown>("takedown", held.record.request()).value_or(pb::Takedown());
+  takedown.set_id(held.record.id());
+  takedown.clear_staged_for();
+  return takedown;
 }
 
 void add_reach(pb::Takedown& takedown, const std::string& table, uint64_t id) {
@@ -89,10 +92,7 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
   // The leader holds the pieces already.
   context.memory.check((3 * bytes) -
                        (takedown.pieces() == 0 ? 0 : std::min<uint64_t>(bytes, hidden.ByteSizeLong())));
-  check_hidden_bytes(bytes + total_bytes(lists_in_force(records, {table})),
-                     context.host.cluster->memory_bytes);
-  check_lists_fit(records, name_and_tables(records, table), {{Records::digest_of(hidden), bytes}},
-                  context.host.cluster->memory_bytes);
+  check_takedown_fits(records, table, Records::digest_of(hidden), bytes, context.host.cluster->memory_bytes);
   takedown.set_id(last_id(records, table) + 1);
   takedown.set_table(table);
   takedown.clear_reaches();
@@ -101,6 +101,36 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
   takedown.set_added_unix_ms(context.host.unix_ms());
   takedown.clear_lifted_unix_ms();
   write(records, takedown);
+}
+
+// Its restore's commit checks that it fits.
+void stage(LeaderContext& context, const std::string& table, pb::Takedown takedown) {
+  context.memory.check(takedown.ByteSizeLong() +
+                       (2 * HiddenKeys(context.records.hidden_of(takedown)).listed_bytes()));
+  takedown.clear_id();
+  takedown.set_table(table);
+  if (!takedown.reaches().empty()) takedown.set_was_of_view(true);
+  takedown.clear_reaches();
+  write(context.records, takedown);
+}
+
+bool is_open(const Records& records, uint64_t job) {
+  return records.jobs().contains(job) && records.job(job).state() <= pb::JOB_RUNNING;
+}
+
+void sweep_restores(Records& records) {
+  Records::Change change;
+  size_t count = 0;
+  for (const auto& [request, staged] : records.staged_takedowns())
+    if (!is_open(records, staged.record.staged_for()) && ++count <= kRecordsPerWrite)
+      change.drop("takedown", request);
+  if (const Ids jobs = records.jobs_with("restored"); !jobs.empty()) {
+    std::unordered_set<uint64_t> needed;
+    for (const auto& [request, held] : records.takedowns_by_request()) needed.insert(held.restored_by);
+    for (const uint64_t job : jobs)
+      if (!needed.contains(job) && ++count <= kRecordsPerWrite) change.drop("restored", job);
+  }
+  if (!change.empty()) records.write(change, {});
 }
 
 // A job must leave out the same keys on all nodes, so its takedowns keep theirs. An upload may yet need one
@@ -128,6 +158,9 @@ pb::Takedown without_lists(const Records::Takedown& held) {
   pb::Takedown takedown = held.record;
   takedown.set_forgotten_prefixes(held.hidden.prefixes.size() - kept.size());
   *takedown.mutable_hidden() = HiddenKeys::to_message({}, kept);
+  // A reader that names it learns that it is not whole only from its prefixes.
+  if (takedown.forgotten_prefixes() == 0 && held.hidden.urls.size() > 0)
+    takedown.mutable_hidden()->set_urls(held.hidden.urls.stored());
   takedown.clear_pieces();
   return takedown;
 }
@@ -188,6 +221,11 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
                  [&] { add_piece(context, table, request.piece()); });
     return {};
   }
+  if (request.add().staged_for() != 0) {
+    step_towards(context.records, table, request.add().request(),
+                 [&] { stage(context, table, request.add()); });
+    return {};
+  }
   if (request.has_add())
     step_towards(context.records, table, request.add().request(),
                  [&] { add(context, table, request.add()); });
@@ -205,26 +243,32 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
 
 void add_restored_takedowns(LeaderContext& context, const std::string& table, const pb::Plan& plan,
                             Records::Change& change) {
-  if (plan.takedowns().empty()) return;
+  if (plan.takedowns().count() == 0) return;
   const Records& records = context.records;
   // A restore that was ahead in the queue may have added the same.
   std::set<std::pair<uint64_t, int64_t>> in_force;
   for (const auto& [id, held] : records.takedowns(table))
     if (held->record.lifted_unix_ms() == 0) in_force.emplace(held->digest, held->record.added_unix_ms());
   ListSizes lists;
-  uint64_t id = last_id(records, table);
-  for (pb::Takedown takedown : plan.takedowns()) {
-    const pb::HiddenKeys hidden = records.hidden_of(takedown);
-    const uint64_t digest = Records::digest_of(hidden);
-    if (in_force.contains({digest, takedown.added_unix_ms()})) continue;
-    lists[digest] = HiddenKeys(hidden).listed_bytes();
-    takedown.set_id(++id);
-    takedown.set_table(table);
-    takedown.clear_reaches();
-    change.put("takedown", takedown.request(), takedown).use_reserve();
+  pb::RestoredTakedowns restored = plan.takedowns();
+  Ids left_out;
+  uint64_t job = 0;
+  for (uint64_t at = 0; at < restored.count(); ++at) {
+    const auto found = records.staged_takedowns().find(restored.first_request() + at);
+    if (found == records.staged_takedowns().end())
+      fail(Fault::kMissing, "the cluster has lost some of the backup's takedowns; restore it again");
+    const Records::Takedown& staged = found->second;
+    job = staged.record.staged_for();
+    if (in_force.contains({staged.digest, staged.record.added_unix_ms()})) {
+      left_out.push_back(at);
+    } else {
+      lists[staged.digest] = staged.listed_bytes;
+    }
   }
+  restored.set_first_id(last_id(records, table) + 1);
+  *restored.mutable_left_out() = to_id_set(left_out);
+  change.put("restored", job, restored);
   try {
-    context.memory.check(2 * total_bytes(lists));
     check_lists_fit(records, {table}, lists, context.host.cluster->memory_bytes);
   } catch (const Error& error) {
     fail(error.fault(), "the backup's takedowns need a larger --memory on the nodes: {}", error.what());
@@ -263,7 +307,8 @@ void forget_lifted_takedowns(Records& records, uint64_t most_bytes) try {
   std::vector<const Records::Takedown*> lifted;
   for (const auto& [request, held] : records.takedowns_by_request()) {
     if (held.record.lifted_unix_ms() == 0) continue;
-    if (held.hidden.keys.size() == 0 && held.listed_bytes <= kMostKeptBytes) {
+    if (held.hidden.keys.size() == 0 && (held.listed_bytes <= kMostKeptBytes ||
+                                         HiddenKeys::listed_bytes(held.hidden.prefixes) <= kMostKeptBytes)) {
       lifted.push_back(&held);
     } else if (!is_applied(records, held.record)) {
       abridged.push_back(without_lists(held));
@@ -277,6 +322,7 @@ void forget_lifted_takedowns(Records& records, uint64_t most_bytes) try {
 }
 
 void PieceSweeper::sweep(Records& records, int64_t now_ms) {
+  sweep_restores(records);
   std::map<uint64_t, Progress> open;
   for (const uint64_t request : records.jobs_with("piece"))
     if (!records.has("takedown", request)) ++open[request].pieces;
@@ -288,8 +334,7 @@ void PieceSweeper::sweep(Records& records, int64_t now_ms) {
         before.pieces == 0 ? records.get<pb::TakedownPiece>(Records::piece_kind(request), 0) : std::nullopt;
     progress.job = first ? first->job() : before.job;
     const bool is_awaited = progress.job == 0 ? now_ms - progress.at_ms <= hastened(kPiecePatienceMs)
-                                              : records.jobs().contains(progress.job) &&
-                                                    records.job(progress.job).state() <= pb::JOB_RUNNING;
+                                              : is_open(records, progress.job);
     if (!is_awaited && ++writes <= kMostWrites) records.write(drop_pieces(records, request), {});
   }
   progress_ = std::move(open);

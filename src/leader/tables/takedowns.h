@@ -11,9 +11,10 @@ namespace prefixsort {
 // A view's takedown *reaches* each of its tables: the one record has an id among that table's takedowns too,
 // and keeps it if the view is removed.
 
-// Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added.
+// Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added, or stages
+// one for a restore.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
-// Puts those that a restore has staged into the write that commits it. Throws if they do not fit.
+// Has the write that commits a restore put those in force that it has staged. Throws if they do not fit.
 void add_restored_takedowns(LeaderContext& context, const std::string& table, const pb::Plan& plan,
                             Records::Change& change);
 // Lets those in force on each view reach all of its tables. They fall short once a view has been made anew,
@@ -23,7 +24,7 @@ void extend_takedowns_to_tables(Records& records);
 // the longest lifted once they take more than `most_bytes`.
 void forget_lifted_takedowns(Records& records, uint64_t most_bytes);
 
-// Frees the pieces of takedowns whose clients have gone, or whose restore has ended without them.
+// Frees the pieces of takedowns whose clients have gone, and what a restore has staged in vain.
 class PieceSweeper {
  public:
   void sweep(Records& records, int64_t now_ms);

@@ -1,4 +1,4 @@
-#include "http/cdx/surt.h"
+#include "cdx/surt.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
@@ -8,9 +8,9 @@
 #include <charconv>
 #include <ranges>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "http/ascii.h"
-#include "http/cdx/punycode.h"
+#include "cdx/punycode.h"
 
 namespace prefixsort {
 namespace {

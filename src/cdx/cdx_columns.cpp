@@ -1,13 +1,13 @@
-#include "http/cdx/cdx_columns.h"
+#include "cdx/cdx_columns.h"
 
 #include <boost/regex.hpp>
 #include <cctype>
 #include <optional>
 #include <span>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "http/ascii.h"
-#include "http/cdx/surt.h"
+#include "cdx/surt.h"
 
 namespace prefixsort {
 namespace {

@@ -1,8 +1,8 @@
-#include "http/cdx/surt.h"
+#include "cdx/surt.h"
 
 #include <gtest/gtest.h>
 
-#include "http/cdx/punycode.h"
+#include "cdx/punycode.h"
 
 namespace prefixsort {
 namespace {

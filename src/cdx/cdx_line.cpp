@@ -1,16 +1,18 @@
-#include "http/cdx/cdx_line.h"
+#include "cdx/cdx_line.h"
 
 #include <fmt/ranges.h>
 
 #include <array>
 #include <boost/regex.hpp>
+#include <nlohmann/json.hpp>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "client/json.h"
-#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {
+
+using Json = nlohmann::ordered_json;
 
 constexpr size_t kMostMendedBytes = 64 << 10;  // it takes several copies, each up to three times as long
 constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kWaybackNames = {
@@ -23,7 +25,9 @@ std::string with_valid_unicode(std::string_view text) {
   const auto mend = [](const boost::smatch& escape) {
     return escape[1].matched ? escape.str() : R"(\ufffd)";
   };
-  return boost::regex_replace(Json::parse(to_text(Json(text), -1)).get<std::string>(), escapes, mend);
+  std::string quoted;
+  add_json(quoted, text);
+  return boost::regex_replace(Json::parse(quoted).get<std::string>(), escapes, mend);
 }
 
 // Lines come from the web, and a tree takes many times the memory of its text.
@@ -94,6 +98,16 @@ bool resembles_column(std::string_view name) {
   return std::ranges::any_of(cdx_column_names(), resembles) || resembles("urlkey") ||
          resembles("timestamp") ||
          std::ranges::any_of(kWaybackNames, [&](const auto& names) { return resembles(names.first); });
+}
+
+// Stricter, since CDXJ may have any field, such as `time` or `status2`: only case, the order of letters, or
+// one that is left out or doubled.
+bool is_slip_for(std::string_view name, std::string_view usual) {
+  const std::string text = lower_case(name);
+  if (text.size() == usual.size()) return text[0] == usual[0] && std::ranges::is_permutation(text, usual);
+  const auto at = static_cast<size_t>(std::ranges::mismatch(text, usual).in1 - text.begin());
+  if (text.size() + 1 == usual.size()) return text.substr(at) == usual.substr(at + 1);
+  return at > 0 && text.substr(at) == usual.substr(at - 1);
 }
 
 }  // namespace
@@ -174,6 +188,17 @@ void CdxLine::check_can_have(std::string_view name) const {
     fail(Fault::kUsage, "CDX lines have no field '{}', but urlkey, timestamp, {}", name,
          fmt::join(cdx_column_names(), ", "));
   }
+}
+
+void CdxLine::check_spelling(std::string_view name) const {
+  if (!is_cdxj() || field(name)) return;
+  const auto check = [&](std::string_view usual) {
+    if (is_slip_for(name, usual) && field(usual))
+      fail(Fault::kUsage, "the lines have no field '{}', but '{}'", name, usual);
+  };
+  for (const std::string_view usual : cdx_column_names()) check(usual);
+  for (const auto& names : kWaybackNames) check(names.first);
+  for (const std::string_view usual : {"urlkey", "timestamp"}) check(usual);
 }
 
 void CdxLine::set_field(std::string_view name, std::string_view value) {

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "http/cdx/cdx_columns.h"
+#include "cdx/cdx_columns.h"
 
 namespace prefixsort {
 
@@ -34,6 +34,9 @@ class CdxLine {
   bool is_understood() const;
   // Throws kUsage if this is a CDX line, and no such line has the field.
   void check_can_have(std::string_view name) const;
+  // Throws kUsage if this is a CDXJ line that lacks the field, but has a usual one whose name this seems a
+  // slip for.
+  void check_spelling(std::string_view name) const;
   // Leaves `text` as it is.
   void set_field(std::string_view name, std::string_view value);
 

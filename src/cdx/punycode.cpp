@@ -1,4 +1,4 @@
-#include "http/cdx/punycode.h"
+#include "cdx/punycode.h"
 
 #include <utf8proc.h>
 
@@ -10,7 +10,7 @@
 #include <set>
 #include <utility>
 
-#include "http/ascii.h"
+#include "base/ascii.h"
 
 namespace prefixsort {
 namespace {

@@ -1,13 +1,14 @@
-#include "http/cdx/cdx_line.h"
+#include "cdx/cdx_line.h"
 
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
 #include <random>
-
-#include "client/json.h"
 
 namespace prefixsort {
 namespace {
+
+using Json = nlohmann::ordered_json;
 
 // Plain objects have a reader of their own, so lines on both sides of that border are compared with the
 // library.

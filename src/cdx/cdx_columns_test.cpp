@@ -1,17 +1,19 @@
-#include "http/cdx/cdx_columns.h"
+#include "cdx/cdx_columns.h"
 
 #include <gtest/gtest.h>
 
 #include <boost/regex.hpp>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <random>
 
-#include "client/json.h"
-#include "http/ascii.h"
-#include "http/cdx/surt.h"
+#include "base/ascii.h"
+#include "cdx/surt.h"
 
 namespace prefixsort {
 namespace {
+
+using Json = nlohmann::ordered_json;
 
 struct Columns {
   Json fields = Json::object();
