@@ -186,3 +186,23 @@ def test_pywbs_url_loses_no_second_star_and_its_form_any_trailing_white_space(as
     query = "url=example.org&alt_url=http://example.org/%s&closest=2020&matchType=%s"
     assert ask(query % ("a*", "prefix"), *lines) == lines[1:2]
     assert ask(query % ("?q=a%0B%0C", "exact")) == lines[:1]
+
+
+def test_a_host_and_port_is_no_field_and_a_slip_is_refused_on_cdxj(ask):
+    lines = [b'org,a)/ 2020 {"url": "http://a.org:%d/", "status": "200"}' % port for port in (81, 82)]
+    assert ask("url=a.org&filter=a.org:82", *lines) == lines[1:]
+    assert ask("url=a.org&filter=!a.org:82") == lines[:1]
+    assert "'status'" in ask("url=a.org&filter=stauts:200", status=400)
+    assert ask("url=a.org&filter=method:POST") == []
+
+
+def test_an_original_is_found_however_far_back_it_is(ask):
+    lines = [b"org,a)/%05d 2020 u text/html 404 D%d 5" % (n, n) for n in range(40_000)]
+    lines += [b"org,a)/z%d 2021 u warc/revisit - D%d 5" % (n, n) for n in (0, 1, 99_999)]
+    lines.append(b"org,a)/00007 2022 u warc/revisit - D7 5")
+    query = "url=a.org/*&resolveRevisits=true&filter==timestamp:2021&fl=status"
+    assert ask(query, *lines) == [b"404", b"404", b"-"]
+    key = ask(query + "&limit=1&showResumeKey=true")[-1].decode()
+    assert ask(f"{query}&resumeKey={key}") == [b"404", b"-"]
+    assert ask(query + "&page=2") == [b"404", b"404", b"-"]
+    assert ask("url=a.org/00007&from=2022&resolveRevisits=true&fl=status") == [b"404"]

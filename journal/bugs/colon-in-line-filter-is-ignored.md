@@ -10,4 +10,5 @@
 
 **Cost.** A CDXJ field whose name has such a character cannot be filtered by name.
 
-**Left as it is.** A misspelt name, or `example.org:8080`, is still a field that the CDXJ lines lack. Refusing it would also refuse `method:POST` on a page without a POST.
+**Misspelt names and ports.** A CDXJ line may lack any field, so refusing every unknown name would also refuse `method:POST` on a page without a POST. A name is now refused only if the line lacks it and has a usual field that differs by case, by the order of its letters, or by one that is left out or doubled.
+A name with a dot, as in `example.org:8080`, filters the whole line unless the line has that field. Any other name is still a field that the line lacks, as in pywb.

@@ -9,3 +9,10 @@
 **Test.** The case `near-revisit-is-not-resolved`, and `tests/test_cdx_lines.py`.
 
 **Cost.** By estimate, such a scan holds 2 MiB for usual lines and under 4 MiB for the shortest, where it held 1.
+
+## Originals that are further back
+
+Those were still missed: over 1 MiB back, far before a page or a resume key, or before an exact URL's `from`. Once the resolver has forgotten or skipped a line, a revisit with an unknown digest now starts a search.
+It gathers the digests of up to 2,048 revisits in the next 65,536 lines, and reads the query's lines from their start until it has found them all. `test_an_original_is_found_however_far_back_it_is` shows it.
+
+That costs up to one more pass over the earlier lines for each such batch, and a whole one if a revisit has no original there. So a long answer with many of those takes quadratic time. A search holds up to 1 MiB more.

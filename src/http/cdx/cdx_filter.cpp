@@ -35,6 +35,9 @@ CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(t
   if (const size_t colon = rest.find(':');
       colon != std::string_view::npos && is_field_name(rest.substr(0, colon))) {
     field_ = rest.substr(0, colon);
+    if (field_.find('.') != std::string::npos && !field_.starts_with("orig."))
+      on_line_ = std::make_unique<CdxFilter>(std::string(text_).insert(text_.size() - rest.size(), ":"),
+                                             is_from_wayback);
     rest.remove_prefix(colon + 1);
   }
   wanted_ = rest;
@@ -60,6 +63,8 @@ CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(t
 
 bool CdxFilter::passes(const CdxLine& line, MatchTime& time) const {
   if (field_.empty()) return holds(trimmed(line.text(), "\r"), time) != negated_;
+  if (on_line_ && !line.field(field_)) return on_line_->passes(line, time);
+  line.check_spelling(field_);
   if (holds(line.certain_field(field_).value_or(""), time) != negated_) return true;
   line.check_can_have(field_);
   return false;

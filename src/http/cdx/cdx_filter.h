@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "cdx/cdx_line.h"
 #include "http/cdx/pattern.h"
 
@@ -22,6 +24,8 @@ class CdxFilter {
   bool equals_ = false;
   bool contains_ = false;
   std::optional<Pattern> pattern_;
+  // For lines without the field, if its name may be a host's, as in example.org:8080.
+  std::unique_ptr<CdxFilter> on_line_;
 };
 
 }  // namespace prefixsort

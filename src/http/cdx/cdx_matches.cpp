@@ -88,14 +88,20 @@ void CdxMatches::scan(const Stretch& stretch, const Take& take) {
   if (query_.resolves_revisits()) catch_up(resolver);
   ResumeKey start = query_.window().start;
   bool wants_more = true;
-  read({stretch.lead_in, stretch.bounds.to}, [&](const Entry& entry) {
+  RepeatFinder repeats(query_.variant().usual_form);
+  std::string from = stretch.lead_in;
+  if (query_.variant().usual_form)
+    from = std::max(query_.bounds().from, from.substr(0, from.find(' ', from.find(' ') + 1)));
+  read({from, stretch.bounds.to}, [&](const Entry& entry) {
     CdxLine line(entry.key);
     count_read_(line.text().size());
+    if (query_.variant().usual_form && (repeats.is_repeat(line) || entry.key < stretch.lead_in)) return true;
     const bool leads_in = entry.key < stretch.bounds.from;
     lead_in_credit_ += leads_in ? 0 : 1;
     resumed_copies_ = start.pass(line.text(), entry.count);
     const uint64_t count = entry.count - resumed_copies_;
     // First, as in pywb, so that filters see what the answer shows.
+    if (resolver.needs_search(line)) search_originals(resolver, std::string(entry.key));
     if (query_.resolves_revisits()) resolver.resolve(line);
     if (query_.variant().reword) query_.variant().reword(line);
     if (count == 0 || !query_.matches(line)) return true;
@@ -116,13 +122,28 @@ void CdxMatches::catch_up(RevisitResolver& resolver) {
   if (end <= query_.scope().from) return;
   // From the first capture of a URL, since its revisits keep an original in mind however far back it is.
   const std::string before = tables_.step(end, -RevisitResolver::kMostLines).value_or("");
-  read_tables({std::max(query_.scope().from, std::string(CdxLine(before).urlkey())), end},
-              [&](const Entry& entry) {
-                const CdxLine line(entry.key);
-                count_read_(line.text().size());
-                resolver.remember(line);
-                return true;
-              });
+  const std::string from = std::max(query_.scope().from, std::string(CdxLine(before).urlkey()));
+  if (from > query_.scope().from) resolver.note_unseen_lines();
+  read_tables({from, end}, [&](const Entry& entry) {
+    const CdxLine line(entry.key);
+    count_read_(line.text().size());
+    resolver.remember(line);
+    return true;
+  });
+}
+
+void CdxMatches::search_originals(RevisitResolver& resolver, const std::string& revisit) {
+  constexpr size_t kMostLinesAhead = 64 << 10;
+  resolver.begin_search();
+  size_t lines = 0;
+  read_tables({revisit, query_.bounds().to}, [&](const Entry& entry) {
+    count_read_(entry.key.size());
+    return resolver.look_ahead(CdxLine(entry.key)) && ++lines < kMostLinesAhead;
+  });
+  read_tables({query_.scope().from, revisit}, [&](const Entry& entry) {
+    count_read_(entry.key.size());
+    return resolver.offer(CdxLine(entry.key));
+  });
 }
 
 void CdxMatches::read(KeyBounds bounds, const Visit& visit) {

@@ -40,6 +40,8 @@ class CdxMatches {
   void read_tables(KeyBounds bounds, const Visit& visit);
   // Shows it what precedes a page or a resume key.
   void catch_up(RevisitResolver& resolver);
+  // Has it find the originals of this revisit and of those that follow, however far back they are.
+  void search_originals(RevisitResolver& resolver, const std::string& revisit);
 
   TableSet& tables_;
   const CdxQuery& query_;

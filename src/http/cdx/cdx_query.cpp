@@ -72,7 +72,7 @@ CdxQuery::CdxQuery(const Target& target, CdxVariant variant, size_t attempt)
   // A capture that has no milliseconds is at their start.
   while (from_.size() > kSecondsDigits && from_.ends_with('0')) from_.pop_back();
   take_scope(target, attempt);
-  scope_from_ = bounds_.from;
+  scope_from_ = resolves_revisits_ ? url_prefix_.value_or(bounds_.from) : bounds_.from;
   take_order(target);
   take_window(target);
   take_collapses(target);

@@ -13,6 +13,8 @@ namespace prefixsort {
 struct CdxVariant {
   bool domain_has_ports = false;
   std::function<void(CdxLine&)> reword{};  // gives filters and `collapse` the values that the answer shows
+  // Of lines with one key and timestamp that have the same such form, only the first is answered.
+  std::function<std::string(const CdxLine&)> usual_form{};
 };
 
 // A request to the CDX server, as docs/cdx.md describes it.
@@ -28,7 +30,7 @@ class CdxQuery {
 
   // The lines that may match.
   const KeyBounds& bounds() const { return bounds_; }
-  // The same, with those that earlier answers had.
+  // The same, with those that earlier answers had, and all that may be the original of a revisit.
   KeyBounds scope() const { return {scope_from_, bounds_.to}; }
   // Lines that start with these lie within the bounds, but are of other hosts.
   const std::set<std::string>& foreign_prefixes() const { return foreign_prefixes_; }

@@ -57,10 +57,67 @@ bool CdxCollapser::keeps(const CdxLine& line) {
   return true;
 }
 
+bool RepeatFinder::is_repeat(const CdxLine& line) {
+  constexpr size_t kMostForms = 16 << 10;
+  const CdxLine first(first_);
+  if (first_.empty() || line.urlkey() != first.urlkey() || line.timestamp() != first.timestamp()) {
+    first_ = line.text();
+    forms_.clear();
+    return false;
+  }
+  if (forms_.empty()) forms_.insert(hash_of(usual_form_(first)));
+  const Hash128 form = hash_of(usual_form_(line));
+  return forms_.size() < kMostForms ? !forms_.insert(form).second : forms_.contains(form);
+}
+
+bool RevisitResolver::needs_search(const CdxLine& line) const {
+  if (has_all_ || !is_revisit(line) || digest_of(line) == "-") return false;
+  const Hash128 hash = hash_of(digest_of(line));
+  return !by_digest_.contains(hash) && !sought_.contains(hash);
+}
+
+void RevisitResolver::begin_search() {
+  sought_.clear();
+  ahead_.clear();
+  sought_bytes_ = missing_ = 0;
+}
+
+bool RevisitResolver::look_ahead(const CdxLine& line) {
+  constexpr size_t kMostDigests = 2048;
+  const Hash128 hash = hash_of(digest_of(line));
+  if (!is_revisit(line)) {
+    if (ahead_.size() == kMostDigests) ahead_.clear();
+    ahead_.insert(hash);
+  } else if (needs_search(line) && !ahead_.contains(hash)) {
+    if (sought_.empty()) first_sought_ = hash;
+    sought_[hash];
+    ++missing_;
+  }
+  return sought_.size() < kMostDigests;
+}
+
+bool RevisitResolver::offer(const CdxLine& line) {
+  const auto found =
+      missing_ == 0 || is_revisit(line) ? sought_.end() : sought_.find(hash_of(digest_of(line)));
+  if (found == sought_.end() || !found->second.empty()) return missing_ > 0;
+  if (sought_bytes_ + line.text().size() <= kMostBytes || found->first == first_sought_) {
+    sought_bytes_ += found->second.assign(line.text()).size();
+  } else {
+    sought_.erase(found);  // it gets a search of its own
+  }
+  return --missing_ > 0;
+}
+
 void RevisitResolver::resolve(CdxLine& line) {
   remember(line);
-  const auto found = is_revisit(line) ? by_digest_.find(hash_of(digest_of(line))) : by_digest_.end();
-  const CdxLine original(found != by_digest_.end() ? std::string_view(found->second->line) : "");
+  std::string_view text;
+  if (is_revisit(line)) {
+    const Hash128 hash = hash_of(digest_of(line));
+    if (const auto far = sought_.find(hash); far != sought_.end()) text = far->second;
+    if (const auto near = by_digest_.find(hash); near != by_digest_.end() && text.empty())
+      text = near->second->line;
+  }
+  const CdxLine original(text);
   for (const std::string name : {"mime", "status"})
     if (const auto value = original.certain_field(name)) line.set_field(name, *value);
   for (const std::string name : {"length", "offset", "filename"}) {
@@ -71,6 +128,7 @@ void RevisitResolver::resolve(CdxLine& line) {
 }
 
 void RevisitResolver::remember(const CdxLine& line) {
+  offer(line);
   const Hash128 hash = hash_of(digest_of(line));
   const auto found = by_digest_.find(hash);
   if (found != by_digest_.end()) return originals_.splice(originals_.end(), originals_, found->second);
@@ -83,6 +141,7 @@ void RevisitResolver::remember(const CdxLine& line) {
   for (bytes_ += bytes_of(line.text()); bytes_ > kMostBytes; originals_.pop_front()) {
     bytes_ -= bytes_of(originals_.front().line);
     by_digest_.erase(originals_.front().digest);
+    has_all_ = false;
   }
 }
 

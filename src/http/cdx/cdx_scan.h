@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/keyed_hash.h"
@@ -41,6 +42,20 @@ class CdxCollapser {
   size_t settled_ = 0;  // how many are, of each field's `last` and those two, in that order
 };
 
+// Tells the lines that repeat an earlier one with their key and timestamp, in another form.
+class RepeatFinder {
+ public:
+  using Form = std::function<std::string(const CdxLine&)>;
+  explicit RepeatFinder(Form usual_form) : usual_form_(std::move(usual_form)) {}
+
+  bool is_repeat(const CdxLine& line);
+
+ private:
+  Form usual_form_;
+  std::string first_;        // with the last line's key and timestamp
+  std::set<Hash128> forms_;  // of such lines, once there are two
+};
+
 // `resolveRevisits`: a revisit takes its type and status from an earlier capture with the same digest, and
 // every line gains `orig.length`, `orig.offset` and `orig.filename`.
 class RevisitResolver {
@@ -52,6 +67,14 @@ class RevisitResolver {
   // For a line that is not answered.
   void remember(const CdxLine& line);
 
+  // It keeps only the latest originals. The others are searched for, for many revisits at a time.
+  void note_unseen_lines() { has_all_ = false; }
+  bool needs_search(const CdxLine& line) const;
+  void begin_search();
+  // Takes that line and those after it, and then `offer` those before it. Each returns whether it wants more.
+  bool look_ahead(const CdxLine& line);
+  bool offer(const CdxLine& line);
+
  private:
   struct Original {
     Hash128 digest;
@@ -60,6 +83,13 @@ class RevisitResolver {
   std::list<Original> originals_;  // the one whose digest was seen longest ago comes first
   std::map<Hash128, std::list<Original>::iterator> by_digest_;
   size_t bytes_ = 0;
+  bool has_all_ = true;
+
+  std::map<Hash128, std::string> sought_;  // by digest: the original, or nothing if no line so far is one
+  size_t sought_bytes_ = 0;
+  size_t missing_ = 0;
+  Hash128 first_sought_ = 0;
+  std::set<Hash128> ahead_;  // the digests of the latest originals that `look_ahead` has had
 };
 
 // A place among lines: a line, less some of its copies. It is as good in a later version, which need not have
