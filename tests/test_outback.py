@@ -159,3 +159,22 @@ def test_a_domain_has_its_ports_and_no_other_hosts_in_either_order(collection):
     collection.post("".join(f'- {year} {{"url": "http://{host}/"}}\n' for year, host in hosts.items()))
     assert collection.years("*.example.org") == [2005, 2009, 2020, 2021, 2003]
     assert collection.years("*.example.org", sort="reverse") == [2003, 2021, 2020, 2009, 2005]
+
+
+def test_the_last_line_of_a_record_replaces_the_others_unless_the_token_only_appends(
+    collection, shared_cluster
+):
+    line = "- 2022 http://other.org/ text/html 200 D - - {} 7 a.gz\n"
+    filler = "".join(f"- 2022 http://f.org/{n:0200} text/html 200 D - - 1 {n} f.gz\n" for n in range(6000))
+    for between, first, last in ("", 2, 1), (filler, 3, 4):
+        collection.post(line.format(first) + between + line.format(last))
+        assert collection.query(url="other.org", fl="length") == f"{last}\n"
+    collection.api.token = shared_cluster.run("token", "create", "--allow=append").stdout.decode().strip()
+    collection.post(line.format(5))
+    collection.api = Api(shared_cluster)
+    assert collection.query(url="other.org", fl="length") == "4\n5\n"
+
+
+def test_a_posted_key_keeps_a_body_that_is_no_form(collection):
+    collection.post("org,other)/?__wb_post_data=eyj9 2022 http://other.org/ text/html 200 D - - 1 7 a.gz\n")
+    assert collection.query(url="other.org/*", fl="urlkey") == "org,other)/?__wb_post_data=eyj9\n"

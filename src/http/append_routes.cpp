@@ -15,7 +15,8 @@ void append(const ApiCall& call) {
 }  // namespace
 
 Appended append_body(const ApiCall& call, AppendRequest request,
-                     const std::function<LineBatches(LineBatches)>& convert) {
+                     const std::function<LineBatches(LineBatches)>& convert,
+                     const std::function<void(std::string_view)>& take_long_line) {
   constexpr uint64_t kMostBytesWithoutTurn = 64 << 10;
   constexpr int64_t kPatienceMs = 60'000;
   request.patience_ms = kPatienceMs;
@@ -28,7 +29,8 @@ Appended append_body(const ApiCall& call, AppendRequest request,
   const UploadOptions options{.scratch = call.gateway.scratch(), .threads = 2, .runs_on_node = true};
   Appended appended;
   const auto take = [&](InputPieces body, uint64_t /*bytes*/) {
-    LineBatches batches = read_batches(std::move(body), {.max_window_bytes = kMaxBodyWindowBytes});
+    LineBatches batches = read_batches(
+        std::move(body), {.take_long_line = take_long_line, .max_window_bytes = kMaxBodyWindowBytes});
     appended = append_lines(call.client, request, post, convert(std::move(batches)), options);
   };
   if (is_large) {

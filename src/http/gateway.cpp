@@ -68,6 +68,7 @@ Gateway::Gateway(const ClusterFile& cluster, HostNode host)
       max_connections_(std::min(cluster.memory_bytes / kNodeBytesPerConnection, kMostConnections)),
       turns_(turns_of(cluster)),
       lookup_turns_(turns_of(cluster)),
+      removal_turns_(std::max<size_t>(turns_of(cluster) / 4, 1)),
       long_stays_(max_connections_ * 7 / 8),
       transfers_(max_connections_ * 3 / 4),
       most_upload_threads_(std::min<size_t>(2 * (cluster.threads + 1), turns_of(cluster) / 2)),
@@ -146,6 +147,8 @@ Gateway::Slot Gateway::take_lookup_turn() {
   }
   return lookup_turns_.take(kWaitForTurn, "look-ups");
 }
+
+Gateway::Slot Gateway::take_removal_turn() { return removal_turns_.take(kWaitForTurn, "removals"); }
 
 Gateway::Slot Gateway::take_listing_turn() { return listing_turns_.take(kWaitForTurn, "lists"); }
 

@@ -45,6 +45,8 @@ class Gateway {
   static Slot only_place_of(const Slot& turn);
   // The memory and the CPU to read a few keys. It is never held while waiting for a client.
   Slot take_lookup_turn();
+  // The memory to find and upload the lines that a request removes. Posts that have turns may wait for it.
+  Slot take_removal_turn();
   // The memory to list jobs, tables or the like, which is a share of the leader's.
   Slot take_listing_turn();
   // The right to keep a connection for long. Some connections are always left for look-ups.
@@ -90,6 +92,7 @@ class Gateway {
   size_t max_connections_;
   Quota turns_;
   Quota lookup_turns_;
+  Quota removal_turns_;
   Quota listing_turns_{2};
   Quota long_stays_;
   Quota waiting_places_{max_connections_ / 8};

@@ -101,7 +101,8 @@ class PieceReader {
     // Stopping one byte past the limit means that every line which ends in this step is short enough.
     const size_t step_bytes = std::min(buffer.capacity - buffer.filled_bytes, kMaxKeyBytes + 1 - known_bytes);
     const size_t got = source.read(buffer.data + buffer.filled_bytes, step_bytes);
-    buffer.filled_bytes += got;
+    buffer.filled_bytes +=
+        is_in_long_line_ ? drop_rest_of_line({buffer.data + buffer.filled_bytes, got}) : got;
     if (got == 0 && known_bytes > 0) {
       // The piece was cut after a line end, which is gone.
       if (is_cut_ && !decoder_ && file_.is_before_end()) refuse_changed(file_.name());
@@ -112,13 +113,27 @@ class PieceReader {
     const void* last = ::memrchr(text.data() + known_bytes, '\n', text.size() - known_bytes);
     if (last == nullptr && options_.cr_ends_lines) last = ::memrchr(text.data(), '\r', text.size());
     if (last != nullptr) accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
-    if (buffer.unfinished().size() > kMaxKeyBytes) refuse_long_key();
+    if (buffer.unfinished().size() > kMaxKeyBytes) {
+      if (!options_.take_long_line) refuse_long_key();
+      options_.take_long_line(buffer.unfinished());
+      buffer.filled_bytes = buffer.whole_bytes;
+      is_in_long_line_ = true;
+    }
     if (got == 0 && digester_) {
       digest_ =
           PieceDigest(position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_, !is_cut_);
       digest_.is_unchecked = (!is_cut_ || decoder_) && file_.file().is_unchecked();
     }
     return got > 0;
+  }
+
+  // Returns how many bytes are left.
+  size_t drop_rest_of_line(std::span<char> text) {
+    const auto end = std::ranges::find(text, '\n');
+    is_in_long_line_ = end == text.end();
+    return is_in_long_line_
+               ? 0
+               : static_cast<size_t>(std::copy(end + 1, text.end(), text.begin()) - text.begin());
   }
 
   // A compressed file belongs to its first piece.
@@ -161,6 +176,7 @@ class PieceReader {
   PieceDigest digest_;
   CdxHeaders headers_;
   bool is_packed_ = false;
+  bool is_in_long_line_ = false;
   uint64_t accepted_bytes_ = 0;
   uint64_t accepted_lines_ = 0;
 };

@@ -60,6 +60,8 @@ struct LineReaderOptions {
   std::function<void(std::string_view)> take_header;
   // A CR ends a line too, so a read may end with one, even between CR and LF.
   bool cr_ends_lines = false;
+  // If set, a line of a stream that is too long for a key is left out, and its start comes here.
+  std::function<void(std::string_view)> take_long_line;
   // A zstd frame that needs more memory than this is refused.
   uint64_t max_window_bytes = kMostWindowBytes;
   // If set, told how much memory each zstd frame may come to need. Siblings call it at the same time.

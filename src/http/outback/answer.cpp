@@ -3,7 +3,9 @@
 #include <charconv>
 #include <variant>
 
+#include "base/ascii.h"
 #include "http/cdx/cdx_routes.h"
+#include "http/outback/captures.h"
 
 namespace prefixsort {
 namespace {
@@ -44,7 +46,8 @@ void OutbackAnswer::run(std::string content_type, std::string opening) {
     }
   };
   try {
-    read_captures(call_, Target(target_), {.domain_has_ports = true, .reword = reword}, *this);
+    read_captures(call_, Target(target_),
+                  {.domain_has_ports = true, .reword = reword, .usual_form = in_posted_form}, *this);
   } catch (const HadEnough&) {
     return;
   }
@@ -84,6 +87,14 @@ std::string outback_text(const CdxLine& line, std::string_view name) {
   if (text.find('\n') != std::string::npos)
     std::ranges::replace(text, '\n', ' ');  // a JSON string may have one
   return text;
+}
+
+std::optional<std::string> record_of(const CdxLine& line) {
+  if (!line.is_understood()) return std::nullopt;
+  const std::string offset = outback_text(line, "offset");
+  const std::string file = outback_text(line, "filename");
+  if (!is_digits(offset) || file.empty() || file == "-") return std::nullopt;
+  return offset + ' ' + file;
 }
 
 }  // namespace prefixsort

@@ -46,6 +46,8 @@ class OutbackAnswer : private ReadResponse {
 // By OutbackCDX's names and types. What the line lacks is "-", or null if it would be a number.
 std::string outback_json(const CdxLine& line, std::string_view name);
 std::string outback_text(const CdxLine& line, std::string_view name);
+// The offset and file of its record, if it is understood and has both.
+std::optional<std::string> record_of(const CdxLine& line);
 
 void answer_plain_query(const ApiCall& call, ReadResponse& response);
 void answer_xml_query(const ApiCall& call, ReadResponse& response);

@@ -18,11 +18,14 @@ constexpr size_t kShownBytes = 300;
 }
 
 std::string key_of(const CdxLine& line, std::string_view url) {
-  if (const auto method = line.field("method"))
-    return to_surt(with_request_body(std::string(url), *method, line.field("requestBody").value_or("")));
-  // In a CDX line, only the indexer's key has the request's body.
+  // Without that field, only the indexer's key has the request's body.
   const size_t query = line.urlkey().find('?');
-  if (line.urlkey().find("__wb_method=", query) == std::string_view::npos) return to_surt(url);
+  const bool key_has_body = line.urlkey().find("__wb_method=", query) != std::string_view::npos ||
+                            line.urlkey().find("__wb_post_data=", query) != std::string_view::npos;
+  const auto method = line.field("method");
+  const auto body = line.field("requestBody");
+  if (!key_has_body || (method && body))
+    return to_surt(with_request_body(std::string(url), method.value_or(""), body.value_or("")));
   return to_surt(std::string(url.substr(0, url.find_first_of("?#"))).append(line.urlkey().substr(query)));
 }
 
@@ -61,17 +64,35 @@ std::string to_stored_capture(std::string_view posted) {
     refuse(posted, "has no timestamp of up to 14 digits");
   const std::optional<std::string_view> url = line.field("url");
   if (!url || !line.is_understood()) refuse(posted, "is neither CDX with clear columns nor CDXJ with a url");
-  std::string rest(time.end(), posted.end());
-  // A digest loses its "sha1:", so that filters and `collapse` see what answers show.
-  const std::string_view digest = line.field("digest").value_or("");
-  const size_t at = rest.find(fmt::format("{0}{1}{0}", line.is_cdxj() ? '"' : ' ', digest));
-  if (at != std::string::npos) rest.erase(at + 1, digest.find(':') + 1);
+  const std::string rest = in_posted_form(line).substr(line.urlkey().size() + 1 + time.size());
   std::string stored = fmt::format("{} {:0<{}}{}", key_of(line, *url), time, kTimestampDigits, rest);
   if (stored.size() > kMaxKeyBytes) refuse(posted, "is longer than 1 MiB with its key");
   if (stored.find_first_of(" \n") + 1 + kTimestampDigits + rest.size() != stored.size())
     refuse(posted, "has a URL that makes no key");
   return stored;
 }
+
+std::string in_posted_form(const CdxLine& line) {
+  std::string text(line.text().substr(0, line.text().find_last_not_of('\r') + 1));
+  const std::string_view digest = line.field("digest").value_or("");
+  const size_t at =
+      text.find(fmt::format("{0}{1}{0}", line.is_cdxj() ? '"' : ' ', digest), line.urlkey().size() + 1);
+  if (at != std::string::npos) text.erase(at + 1, digest.find(':') + 1);
+  return text;
+}
+
+void check_can_skip(std::string_view start) {
+  // A file that has lost its line ends starts with a header or a capture.
+  const CdxLine line(find_capture(start).value_or(""));
+  if (is_digits(line.timestamp())) {
+    fail(Fault::kUsage,
+         "nothing was done, since a line that starts as a capture is longer than 1 MiB. Lines must end with "
+         "LF, so give curl --data-binary, not -d. At line: {}",
+         start.substr(0, kShownBytes));
+  }
+}
+
+std::string start_of(const CdxLine& line) { return fmt::format("{} {} ", line.urlkey(), line.timestamp()); }
 
 std::string with_request_body(std::string url, std::string_view method, std::string_view body) {
   if (method.empty() || lower_case(method) == "get") return url;

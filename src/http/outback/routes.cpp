@@ -5,6 +5,7 @@
 #include "http/outback/answer.h"
 #include "http/outback/captures.h"
 #include "http/outback/deleting.h"
+#include "http/outback/replacing.h"
 
 namespace prefixsort {
 namespace {
@@ -43,8 +44,20 @@ LineBatches to_stored_captures(bool skips_bad_lines, LineBatches posted) {
 }
 
 void post(const ApiCall& call) {
-  const auto convert = std::bind_front(to_stored_captures, call.target.text("badLines") == "skip");
-  answer_count(call, "Added", append_body(call, {.table = call.names[0], .unique = true}, convert).lines);
+  const bool skips_bad_lines = call.target.text("badLines") == "skip";
+  const bool replaces = call.grant.includes(Right::kWrite);
+  Replacer replacer(call);
+  const auto convert = [&](LineBatches posted) -> LineBatches {
+    return [&, stored = to_stored_captures(skips_bad_lines, std::move(posted))] {
+      std::string lines = stored();
+      if (replaces) replacer.note(lines);
+      return lines;
+    };
+  };
+  const Appended appended = append_body(call, {.table = call.names[0], .unique = true}, convert,
+                                        skips_bad_lines ? check_can_skip : nullptr);
+  if (replaces) replacer.remove_replaced();
+  answer_count(call, "Added", appended.lines);
 }
 
 void remove(const ApiCall& call) { answer_count(call, "Deleted", delete_captures(call)); }
