@@ -1,11 +1,13 @@
-# Upgrade keeps refused page
+# An error page that 0.8.0 took as keys outlived the upgrade
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model, in an earlier fix.
 
-**How it showed.** An error page behind blank lines that 0.8.0 took as keys stays in the next night after the upgrade, with exit 0, though `--from-scratch` refuses it.
+**How it showed.** 0.8.0 took a page behind blank lines as keys. The next night after the upgrade kept them and exited 0, though `--from-scratch` refused the file.
 
-**Cause, by the tester's reading.** 018c1ad6 changed what is refused, but `kReadingRules` (src/job/planning/known_files.h:19) is still 1, as in 0.8.0, so the file is reused unchecked.
+**Cause.** That fix changed what is refused, and left `kReadingRules` at 1. So the file counted as known, and was not read.
 
-**Fix.** None yet.
+**Fix.** The number is now 2, for jobs, uploads and loads alike. One check took every other number for that of 0.6.0, and would have failed jobs that 0.8.0 left open. It now asks for 0.
 
-**Test.** The case `upgrade-keeps-refused-page`, which is expected to fail.
+**Test.** `files/upgrade_keeps_refused_page`.
+
+**Cost.** Each table's first `submit` after the upgrade reads all of its files. It still sends only the difference.

@@ -15,8 +15,9 @@ namespace prefixsort {
 // sorted.
 
 // Raise it with each fix to what a file's keys are taken to be, or to which of them a job drops. The same
-// files would otherwise keep their wrong keys night after night. Releases up to 0.6.0 wrote 0.
-constexpr uint32_t kReadingRules = 1;
+// files would otherwise keep their wrong keys night after night. Releases up to 0.6.0 wrote 0,
+// and those up to 0.8.0 wrote 1.
+constexpr uint32_t kReadingRules = 2;
 
 // A longer list is replaced by its sum, since comparing comes before any key has proven what the job may
 // spend.

@@ -12,7 +12,7 @@ namespace {
 bool may_lack_lifted_keys(const RunningJob& job, const pb::JobInput& input) {
   const Records& records = job.context.records;
   const std::string& table = job.record.spec().table();
-  return input.reuses_files() && input.own_files().rules() != kReadingRules &&
+  return input.reuses_files() && input.own_files().rules() == 0 &&
          takedowns_in_force(records, table).size() < records.takedowns(table).size();
 }
 
