@@ -1,11 +1,18 @@
-# Renamed folder mixes copies
+# A renamed folder mixed two releases where machines have copies
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model. [An earlier fix](switched-link-mixes-copies.md) had left it.
 
-**How it showed.** If machines have their own copies of the input, and a folder with files of the old sizes and times is renamed into place during a `--shared` job, it commits a mix of both with exit 0.
+**How it showed.** One machine had its own copy of the input. The next release, with files of the old sizes and times, was renamed into place during the job. The table had 5,000 old keys and 1,000 new.
 
-**Cause, by the tester's reading.** src/input/listing/listing.cpp:53-68 and 127. `has_newer_link` looks only at symbolic links. Renaming a folder leaves its files' times of change old, so they pass for copies.
+**Cause.** A reader with no walk of its own takes a file for its copy if that has not changed since the listing. Renaming a folder leaves its files' times alone.
 
-**Fix.** None yet.
+**Fix.** A rename sets the time of change of the folder and of the one around it, where an arrival sets only one. So a file is no copy if both have changed, for any folder on its way from the input root down.
+Arrivals in both look the same, and must not fail a job. So a machine that checks the list now keeps it with the times of its own copies, and needs no such guess.
 
-**Test.** The case `renamed-folder-mixes-copies`, which is expected to fail.
+**Not chosen.** The tester proposed to drop the allowance on machines that saw the lister's times. That mends the case, but not a second node on the machine with the copy.
+
+**Elsewhere.** A renamed folder with an old link in it is caught by the same rule. A mount that is laid over the folder changes no time: [a source that lies](source-that-lies.md).
+
+**Tests.** `files/renamed_folder_mixes_copies`; `ListCheckTest.ACopyOutlivesArrivalsButNotARenamedFolder`.
+
+**Cost.** This concerns only copies. A node that did not list them leaves its share to other machines if entries arrive both in a folder and in the one around it. If half of the machines do, the job fails.

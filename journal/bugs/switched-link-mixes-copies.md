@@ -8,7 +8,7 @@ Left by [an earlier fix](switched-link-commits-two-nights.md), as its author, a 
 
 **Fix.** Such a file counts as a copy only if no link on the way to it has changed since the listing either.
 
-**Left.** Two folders that are swapped by renaming, with files of equal names, sizes and times. A folder's time of change also moves with each arrival, so it proves nothing. That is [a source that lies](source-that-lies.md).
+**Left.** Two folders that are swapped by renaming, with files of equal names, sizes and times. That was [mended later](renamed-folder-mixes-copies.md).
 
 **Test.** `files/switched_link_mixes_copies`.
 

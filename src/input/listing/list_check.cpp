@@ -181,4 +181,19 @@ ListCheck check_list(const Listing& list, const Listing& view, const std::functi
   return std::ranges::max(check, second.finish(), {}, &ListCheck::verdict);
 }
 
+Listing with_own_times(const Listing& list, const Listing& view) {
+  return list.derive([&](const TakeFile& take) {
+    list.join(view, [&](const ListedFile* listed, const ListedFile* seen) {
+      if (listed == nullptr) return;
+      ListedFile file = *listed;
+      if (!is_s3_url(file.path)) {
+        const std::optional<ListedFile> own =
+            seen != nullptr && is_alike(file, *seen) ? *seen : look_up(file.path);
+        if (own && is_alike(file, *own)) file.changed_ns = own->changed_ns;
+      }
+      take(file);
+    });
+  });
+}
+
 }  // namespace prefixsort

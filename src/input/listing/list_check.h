@@ -23,4 +23,8 @@ struct ListCheck {
 // If files may have come or gone since the view, `walk` takes a new one.
 ListCheck check_list(const Listing& list, const Listing& view, const std::function<Listing()>& walk);
 
+// The list, with the times of change that this machine's copies have had from its `view` on. A reader then
+// knows them as well as the lister knows its own files.
+Listing with_own_times(const Listing& list, const Listing& view);
+
 }  // namespace prefixsort

@@ -1,5 +1,6 @@
 #include "input/listing/list_check.h"
 
+#include "input/listing/settled_listing.h"
 #include "input/test_support.h"
 
 namespace prefixsort {
@@ -77,6 +78,27 @@ TEST_F(ListCheckTest, AFileThatHasMovedPastTheListerIsNoticed) {
   const Listing view = walk();
   std::filesystem::rename(second_, folder_ / "two/b");
   EXPECT_EQ(check_here(list_elsewhere("two/b", 0), view).verdict, kObjects);
+}
+
+TEST_F(ListCheckTest, ACopyOutlivesArrivalsButNotARenamedFolder) {
+  std::filesystem::last_write_time(write(".next/a", "z"), std::filesystem::last_write_time(first_));
+  const Listing view = walk();
+  FileList stored(folder_);
+  view.for_each([&](ListedFile file) {
+    --file.changed_ns;  // the lister has other copies
+    stored.append(file);
+  });
+  const Listing list = Listing::restore(stored, {folder_}, folder_, unix_ns());
+  const Listing checked = with_own_times(list, view);
+  const auto open_first = [](const Listing& files) { files.shares({0}, 1)(); };
+  await_next_tick({.changed_ns = 1});
+  write("one/late", "");
+  open_first(list);
+  write("three/late", "");
+  open_first(checked);
+  std::filesystem::rename(folder_ / "one", folder_ / ".old");
+  std::filesystem::rename(folder_ / ".next", folder_ / "one");
+  expect_refusal("changed", [&] { open_first(list); });
 }
 
 }  // namespace

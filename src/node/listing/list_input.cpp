@@ -66,12 +66,15 @@ class Lister {
 
   pb::ListedInput check() const {
     std::unique_lock lock(held_->mutex);
-    const std::optional<Listing> view = held_->value.view;
+    std::optional<Listing> view = held_->value.view;
     lock.unlock();
     // The lister's own copy has the times of its folders.
     const std::optional<Listing> list = lists_.fetch(request_.check());
     if (!list) fail(Fault::kUnreachable, "the lister has lost the list of the job's files");
-    const ListCheck check = check_list(*list, view ? *view : take_view(), [this] { return take_view(); });
+    if (!view) view = take_view();
+    const ListCheck check = check_list(*list, *view, [this] { return take_view(); });
+    if (check.has_copies && check.verdict == ListCheck::Verdict::kAgrees)
+      lists_.keep(request_.check().node(), with_own_times(*list, *view));
     pb::ListedInput checked;
     checked.set_verdict(static_cast<pb::ListedInput::Verdict>(check.verdict));
     if (!check.has_copies) checked.mutable_listing()->set_changes(request_.check().changes());
