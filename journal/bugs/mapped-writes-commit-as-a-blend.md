@@ -17,5 +17,4 @@ Later fixes catch [brief](short-mapping-commits-blend.md) and [resting](resting-
 
 **Cost.** Another user's file on tmpfs is read twice, which was not timed. A file that is mapped for writing is refused even if nothing is written.
 
-**What is left has no fix.** The marked case `mapped-write-on-server-commits-blend` has the writer behind a mount, where it changes no time: [a source that lies](source-that-lies.md).
-Reading every mounted file twice would catch that one writer, but not one that puts its bytes back, nor any whose second read comes from a cache. It was not built.
+A writer on the file server was [dealt with later](mapped-write-on-server-commits-blend.md).

@@ -66,6 +66,7 @@ void FileSource::check_unchanged() const {
   constexpr uint64_t kStepBytes = uint64_t{256} << 10;
   file_.check_unchanged();
   if (!file_.needs_second_read()) return;
+  file_.drop_cache();
   uint32_t crc = 0;
   for (uint64_t at = begin_; at < position_; at += kStepBytes) {
     const std::string bytes = peek(at, std::min(kStepBytes, position_ - at));

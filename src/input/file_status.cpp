@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <csignal>
 #include <fstream>
@@ -78,6 +81,16 @@ bool await_writers(int descriptor) {
   return ::lseek(descriptor, offset, SEEK_SET) == offset &&
          ::sync_file_range(descriptor, 0, 0, kAllPages) == 0;
 }
+
+bool is_networked(int64_t type) {
+  constexpr uint32_t kLustre = 0x0bd00bd0;
+  constexpr uint32_t kGpfs = 0x47504653;
+  constexpr std::array<uint32_t, 6> kNetworked = {NFS_SUPER_MAGIC,  CEPH_SUPER_MAGIC, CIFS_SUPER_MAGIC,
+                                                  SMB2_SUPER_MAGIC, kLustre,          kGpfs};
+  return std::ranges::count(kNetworked, static_cast<uint32_t>(type)) > 0;
+}
+
+bool may_be_networked(int64_t type) { return type == FUSE_SUPER_MAGIC || is_networked(type); }
 
 std::string boot_id() {
   std::string boot;

@@ -44,6 +44,10 @@ bool has_no_writer(int descriptor);
 // Makes sure that any change from now on sets the file's times, on a file system that can. False if it fails.
 bool await_writers(int descriptor);
 
+// Of a file system's type, as statfs(2) gives it. FUSE may be either local or not.
+bool is_networked(int64_t type);
+bool may_be_networked(int64_t type);
+
 // Differs between any two hosts, and boots. Empty if the kernel does not tell.
 std::string boot_id();
 

@@ -34,6 +34,7 @@ InputFile InputFile::duplicate() const {
   InputFile copy = File(twin, path());
   copy.state_ = state_;
   copy.mapped_writes_ = mapped_writes_;
+  copy.is_new_on_server_ = is_new_on_server_;
   copy.writers_ = writers_;
   return copy;
 }
@@ -50,6 +51,13 @@ void InputFile::fix_state(std::optional<FileState> state, bool may_watch) {
   if (may_watch && may_change_unseen() && size() >= kLeastWatchedBytes)
     writers_ = WriterWatch::start(descriptor());
   check_unchanged();
+  is_new_on_server_ = may_watch && may_be_mapped_on_server(descriptor(), state_->changed_ns) &&
+                      compression() == Compression::kNone;
+}
+
+void InputFile::drop_cache() const {
+  const DiskCall call(Storage::kInput);
+  if (is_new_on_server_) ::posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 void InputFile::check_unchanged() const {

@@ -47,8 +47,14 @@ class InputFile {
   // Then its times do not show every change.
   bool may_change_unseen() const { return mapped_writes_ == MappedWrites::kUnknown; }
   // Nor does `check_unchanged`, while it is open.
-  bool needs_second_read() const { return may_change_unseen() && !writers_; }
-  void trust_times() { mapped_writes_ = MappedWrites::kShowInTimes; }  // for a reader that checks its bytes
+  bool needs_second_read() const { return is_new_on_server_ || (may_change_unseen() && !writers_); }
+  // Makes the next read ask the file's server, if it has one.
+  void drop_cache() const;
+  // For a reader that checks its bytes.
+  void trust_times() {
+    mapped_writes_ = MappedWrites::kShowInTimes;
+    is_new_on_server_ = false;
+  }
 
   // Reads exactly `size` bytes. A caller that will read on from there says how far, to save requests.
   void read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to = 0) const;
@@ -63,6 +69,7 @@ class InputFile {
   File file_;
   std::optional<FileState> state_;
   MappedWrites mapped_writes_ = MappedWrites::kShowInTimes;
+  bool is_new_on_server_ = false;  // and plain, since a blend of compressed data fails its own checks
   std::shared_ptr<WriterWatch> writers_;
   std::unique_ptr<Object> object_;
 };

@@ -9,6 +9,7 @@
 #include <sys/vfs.h>
 
 #include <cerrno>
+#include <chrono>
 #include <fstream>
 #include <mutex>
 #include <set>
@@ -74,6 +75,15 @@ MappedWrites find_mapped_writes(int descriptor) {
   struct stat status{};
   return ::fstat(descriptor, &status) == 0 && is_mapped_for_writing(status) ? MappedWrites::kFound
                                                                             : none_seen;
+}
+
+bool may_be_mapped_on_server(int descriptor, uint64_t changed_ns) {
+  constexpr std::chrono::minutes kNew(2);  // with room for a busy disk, and a clock that is behind
+  const auto age = std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(changed_ns);
+  if (age > kNew) return false;
+  const DiskCall call(Storage::kInput);
+  struct statfs system{};
+  return ::fstatfs(descriptor, &system) == 0 && may_be_networked(system.f_type);
 }
 
 std::shared_ptr<WriterWatch> WriterWatch::start(int descriptor) {

@@ -18,6 +18,11 @@ enum class MappedWrites : uint8_t {
 
 MappedWrites find_mapped_writes(int descriptor);
 
+// On a file server's disk, a mapping sets the times when it changes a clean page, and can then change it
+// unseen until Linux cleans it, about half a minute later. So this is true of a server's file that is still
+// new.
+bool may_be_mapped_on_server(int descriptor, uint64_t changed_ns);
+
 // Proves that nobody has had a file open for writing, and so that nobody has mapped it. A writer that is
 // still there prevents a lease, and one that has gone has left an event with inotify.
 class WriterWatch {

@@ -21,11 +21,7 @@ constexpr uint64_t kNetwork = 0;  // each host gives it a device number of its o
 constexpr uint64_t kFuse = 1;     // or any other file system that may be either local or not
 
 uint64_t place_of(const ListedFile& file) {
-  constexpr uint32_t kLustre = 0x0bd00bd0;
-  constexpr uint32_t kGpfs = 0x47504653;
   constexpr uint32_t kZfs = 0x2fc12fc1;
-  constexpr std::array<uint32_t, 6> kNetworked = {NFS_SUPER_MAGIC,  CEPH_SUPER_MAGIC, CIFS_SUPER_MAGIC,
-                                                  SMB2_SUPER_MAGIC, kLustre,          kGpfs};
   constexpr std::array<uint32_t, 8> kLocal = {
       EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
       OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,     SQUASHFS_MAGIC,    kZfs};
@@ -34,7 +30,7 @@ uint64_t place_of(const ListedFile& file) {
   struct statfs system{};
   if (::statfs(file.path.c_str(), &system) != 0) return kFuse;
   const auto type = static_cast<uint32_t>(system.f_type);
-  if (std::ranges::count(kNetworked, type) > 0) return kNetwork;
+  if (is_networked(type)) return kNetwork;
   return std::ranges::count(kLocal, type) > 0 ? checksum(boot_id(), file.device) : kFuse;
 }
 
