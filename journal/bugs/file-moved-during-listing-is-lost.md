@@ -19,5 +19,4 @@ While files keep arriving, no two walks agree. The fourth of five is then taken,
 
 **Cost.** A job's first listing takes two walks in place of one, and five while its folders are busy. Lists of paths and patterns without wildcards take one.
 
-**No fix is possible for what is left.** Neither S3 nor a file server lists several folders at one moment. A file that leaves each folder just before it is read gives every call the answer that it would get if other files came and went there,
-and this one arrived after the last walk. That job must commit without it. More walks only ask for more moves. The marked case `object-dodges-every-listing` shows it.
+[What is left has no fix](object-dodges-every-listing.md), except in a short listing of S3.

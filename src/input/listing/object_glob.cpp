@@ -19,8 +19,20 @@ bool key_matches(GlobSteps steps, std::string_view key) {
          key_matches(steps.subspan(steps[0] == "**" ? 0 : 1), key.substr(slash + 1));
 }
 
-// Lists one level at a time, so that it never lists a folder which cannot match.
-uint64_t walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVisitor& visit) {
+void visit_matches(const S3Page& page, const S3Url& folder, GlobSteps steps, const Roots& roots,
+                   const ObjectVisitor& visit) {
+  for (const S3Object& object : page.objects) {
+    // A key that ends in a slash only marks a folder.
+    if (object.url.key.ends_with('/') || !key_matches(steps, object.url.key.substr(folder.key.size())))
+      continue;
+    roots.check(object.url);
+    visit(object);
+  }
+}
+
+// Lists one level at a time, so that it never lists all of a large folder which cannot match. But an object
+// can be moved past such a walk, so if one page has all levels, it takes that.
+uint64_t walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVisitor& visit, bool is_top) {
   for (; steps.size() > 1 && !has_wildcard(steps[0]); steps = steps.subspan(1)) folder.key += steps[0] + "/";
   roots.check(folder);
   if (!has_wildcard(steps[0])) {
@@ -29,19 +41,23 @@ uint64_t walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVis
   }
   const std::string stem = steps[0].substr(0, steps[0].find_first_of(kWildcards));
   uint64_t looks = 0;
-  list_objects(folder + stem, {.recursive = steps[0] == "**"}, [&](const S3Page& page) {
+  const auto take = [&](const S3Page& page) {
     looks += page.is_steady ? 1 : 2;
-    for (const S3Object& object : page.objects) {
-      // A key that ends in a slash only marks a folder.
-      if (object.url.key.ends_with('/') || !key_matches(steps, object.url.key.substr(folder.key.size())))
-        continue;
-      roots.check(object.url);
-      visit(object);
-    }
+    visit_matches(page, folder, steps, roots, visit);
+  };
+  if (is_top && steps.size() > 1 && steps[0] != "**") {
+    list_objects(folder + stem, {}, [&](const S3Page& page) {
+      if (page.is_last) take(page);
+      return false;
+    });
+    if (looks > 0) return looks;
+  }
+  list_objects(folder + stem, {.recursive = steps[0] == "**"}, [&](const S3Page& page) {
+    take(page);
     for (const S3Url& inner : page.folders) {
       const std::string name = inner.key.substr(folder.key.size(), inner.key.size() - folder.key.size() - 1);
       if (steps.size() > 1 && step_matches(steps[0], name.c_str()))
-        looks += walk(inner, steps.subspan(1), roots, visit);
+        looks += walk(inner, steps.subspan(1), roots, visit, false);
     }
     return true;
   });
@@ -72,7 +88,7 @@ uint64_t for_each_object(const std::string& pattern, const Roots& roots, const O
   // Unlike in a path, a step may be empty: "a//b" and "a/b" are different keys.
   std::vector<std::string> steps;
   for (const auto step : std::views::split(url.key, '/')) steps.emplace_back(step.begin(), step.end());
-  return walk({url.bucket}, tidy_pattern(std::move(steps)), roots, visit);
+  return walk({url.bucket}, tidy_pattern(std::move(steps)), roots, visit, true);
 }
 
 std::string for_each_named_object(const std::vector<std::string>& urls, const Roots& roots,

@@ -4,14 +4,16 @@ each just before that is listed. The job must commit it, or fail. In the control
 import threading
 
 from cases.rig.local import LocalCluster
-from cases.rig.s3 import s3_env, start_s3
+from cases.rig.s3 import fill_a_page, s3_env, start_s3
 
 
-def show(control):
+def show(control, many=False):
     minio, proxy = start_s3()
     c = LocalCluster(3, inputs=["s3://crawl/in"], env=s3_env(proxy, True))
     for name in ("done/a", "todo/b", "todo/c"):
         minio.put(f"in/{name}", name[-1].encode() + b"\n")
+    if many:
+        fill_a_page(minio, "in/.skipped/")
     places, in_turn = ["todo", "done"], threading.Lock()
 
     def meddle(request):

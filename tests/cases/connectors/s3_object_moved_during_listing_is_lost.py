@@ -1,11 +1,11 @@
 """An object is moved from todo/ to done/, by copy and delete, while a job lists a pattern that matches both.
-The control moves it just before the job."""
+The control moves it just before the job. Skipped objects make the listing longer than one page."""
 
 import threading
 import time
 
 from cases.rig.local import LocalCluster
-from cases.rig.s3 import s3_env, start_s3
+from cases.rig.s3 import fill_a_page, s3_env, start_s3
 
 
 def show(control):
@@ -13,6 +13,7 @@ def show(control):
     c = LocalCluster(3, inputs=["s3://crawl/in"], env=s3_env(proxy, True))
     for name in ("done/a", "todo/b", "todo/c"):
         minio.put(f"in/{name}", name[-1].encode() + b"\n")
+    fill_a_page(minio, "in/.skipped/")
     time.sleep(1.1)  # times in S3 have whole seconds
     once = threading.Lock()
 

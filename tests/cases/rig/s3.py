@@ -1,6 +1,7 @@
 """S3 for the cases."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 from s3_fixture import BUCKET, Minio, Proxy, node_environment
 
@@ -15,6 +16,12 @@ def start_s3():
     policy = json.dumps({"Version": "2012-10-17", "Statement": [rule]})
     minio.client.put_bucket_policy(Bucket=BUCKET, Policy=policy)
     return minio, AT_END.enter_context(Proxy(minio))
+
+
+def fill_a_page(minio, prefix):
+    """Puts as many objects as one page of a listing has."""
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda number: minio.put(f"{prefix}{number}", b""), range(1000)))
 
 
 def s3_env(proxy, signed):
