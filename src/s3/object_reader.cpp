@@ -27,6 +27,7 @@ uint64_t count_bytes(S3Call& call, uint64_t most) {
 
 void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
   if (size == 0) return;
+  if (std::exchange(is_reading_again_, false)) call_.reset();
   fetch(offset, out, size, end);
   if (unverified_.empty() || unverified_.back().end != offset) {
     unverified_.push_back({offset, offset});
@@ -79,6 +80,7 @@ void ObjectReader::verify_whole(const Stretch& stretch) {
 }
 
 void ObjectReader::read_again(const Stretch& stretch, ObjectChecksums& checksums) {
+  if (!std::exchange(is_reading_again_, true)) call_.reset();
   std::string bytes;
   uint32_t crc = 0;
   for (uint64_t at = stretch.begin; at < stretch.end; at += bytes.size()) {
@@ -88,7 +90,8 @@ void ObjectReader::read_again(const Stretch& stretch, ObjectChecksums& checksums
     checksums.add(bytes);
   }
   if (crc != stretch.crc)
-    fail(Fault::kFailed, "{} was damaged on its way from the server; check the network and any proxy",
+    fail(Fault::kFailed,
+         "{} was damaged on its way from the server; check the network and any proxy or cache",
          object_.url.text());
 }
 
@@ -116,6 +119,9 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   const std::string range = fmt::format("{}-{}", offset, end - 1);
   S3Request request{"GET", object_.url, {}, {{"if-match", object_.etag}, {"range", "bytes=" + range}}};
   request.accepts_gzip = accepts_gzip_;
+  // A cache would give its damaged copy again. Under another URL it has none of that. AWS's own SDKs add this
+  // parameter, so servers ignore it.
+  if (is_reading_again_) request.query["x-id"] = "GetObject";
   auto call = std::make_unique<S3Call>(request);
   // An answer in chunks does not tell its length, which must be known before any of it is used.
   std::string length = call->header("content-length");

@@ -46,6 +46,7 @@ class ObjectReader {
   bool trusts_long_ranges_ = false;
   std::function<void()> check_ = [] {};
   bool accepts_gzip_ = false;
+  bool is_reading_again_ = false;
   std::unique_ptr<S3Call> call_;  // gives the bytes from `next_` to `end_`
   uint64_t next_ = 0;
   uint64_t end_ = 0;
