@@ -4,7 +4,9 @@
 #include <linux/limits.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <sched.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -88,6 +90,26 @@ bool has_known_owner(const Path& old) {
   return descriptor >= 0 && ::close(descriptor) == 0;
 }
 
+// Whether a file whose group shows as the overflow id has this process's own. In a new namespace that maps
+// the own group to 0, the two differ. Only a process with one thread can enter one, and a container may
+// forbid it.
+bool has_own_group(const Path& old, gid_t shown) {
+  if (shown != ::getegid()) return false;
+  const std::string map = fmt::format("0 {} 1", shown);
+  const auto put = [](const char* path, std::string_view text) {
+    return ::write(::open(path, O_WRONLY | O_CLOEXEC), text.data(), text.size()) > 0;
+  };
+  const pid_t child = ::fork();
+  if (struct stat status{}; child == 0) {
+    const bool is_own = ::unshare(CLONE_NEWUSER) == 0 && put("/proc/self/setgroups", "deny") &&
+                        put("/proc/self/gid_map", map) && ::stat(old.c_str(), &status) == 0 &&
+                        status.st_gid == 0;
+    ::_exit(is_own ? 0 : 1);
+  }
+  int result = 1;
+  return child > 0 && TEMP_FAILURE_RETRY(::waitpid(child, &result, 0)) == child && result == 0;
+}
+
 // The old group keeps its rights by name, or falls to the others if it has none. The new one gets only what
 // any of its members was sure to have.
 void hand_to_other_group(Acl& acl, gid_t old_group) {
@@ -111,12 +133,13 @@ void copy_access(const Path& old, const File& draft) {
   if (::stat(old.c_str(), &status) != 0 || ::fstat(draft.descriptor(), &of_draft) != 0) fail_to_copy(old);
   const bool is_folder = S_ISDIR(status.st_mode);
   const uid_t owner = may_be_stranger(status.st_uid, "uid") && !has_known_owner(old) ? kNoId : status.st_uid;
-  const gid_t group = may_be_stranger(status.st_gid, "gid") ? kNoId : status.st_gid;
+  const bool is_overflow = may_be_stranger(status.st_gid, "gid");
+  const gid_t group = is_overflow && !has_own_group(old, status.st_gid) ? kNoId : status.st_gid;
   // Only root may give a file away, but any member may keep its group.
   const bool keeps_owner = owner != kNoId && (::fchown(draft.descriptor(), owner, kNoId) == 0 ||
                                               (is_folder && of_draft.st_uid == owner));
-  const bool keeps_group =
-      group != kNoId && (::fchown(draft.descriptor(), kNoId, group) == 0 || of_draft.st_gid == group);
+  const bool keeps_group = group != kNoId && (::fchown(draft.descriptor(), kNoId, group) == 0 ||
+                                              (!is_overflow && of_draft.st_gid == group));
   mode_t mode = status.st_mode & (is_folder ? ALLPERMS : ACCESSPERMS);
   Acl acl = read_acl(old, kAccessAcl);
   // With an ACL the group's bits are its mask, and the kernel ignores one whose mask is empty.
