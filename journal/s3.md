@@ -82,4 +82,4 @@ share of memory.
 |---|---|---|
 | Cloudflare R2 | All parts of an upload but the last have one size | They use 8 MiB, or more for a file of over 39 GiB of keys |
 | Cloudflare R2 | It unpacks an object that has `Content-Encoding: gzip` | They ask again for the stored bytes |
-| Backblaze B2, and servers that ignore `If-None-Match` | No conditional PUT | Of two exports to one target, the one that alone has a claim under `.TARGET.prefixsort-drafts/claims/` wins. If an export dies just then, another is refused, with the name of the claim to delete |
+| Backblaze B2, and servers that ignore `If-None-Match` | No conditional PUT | Of two exports to one target, the one that alone has a claim under `.TARGET.prefixsort-drafts/claims/` wins. A later round of claims [takes over from dead ones](bugs/dead-export-leaves-claim.md) |

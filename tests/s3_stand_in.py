@@ -133,10 +133,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def serve(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         path, _, query = self.path.partition("?")
-        self.server.meddle(self)
+        refusal = self.server.meddle(self)
         with self.server.lock:
             fields = dict(parse_qsl(query, keep_blank_values=True))
-            status, headers, data = self.server.answer(
+            status, headers, data = refusal or self.server.answer(
                 self.command, unquote(path[1:]), fields, self.headers, body
             )
         self.send_response_only(status)

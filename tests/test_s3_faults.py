@@ -146,6 +146,36 @@ def test_a_publisher_that_was_given_up_marks_no_emptied_target(s3):
     assert answered.wait(30) and not minio.keys("out/late/")
 
 
+def test_a_publisher_that_was_given_up_leaves_no_id_in_an_emptied_target(s3):
+    cluster, minio, proxy = s3
+    ids = itertools.count()
+    held, goes_on, answered = threading.Event(), threading.Event(), threading.Event()
+
+    def hold_the_first_id(request):
+        if request.command != "PUT" or not request.path.endswith("/.prefixsort-export") or next(ids) > 0:
+            return None
+        held.set()
+        goes_on.wait(120)
+        answer = request.forward()
+        answered.set()
+        return answer
+
+    proxy.meddle = hold_the_first_id
+    export = cluster.start("export", "keys", f"{ROOT}/out/reused", "--parts", 2)
+    wait_until(held.is_set, "the id")
+    cluster.pause("n0")  # which is asked first
+    try:
+        assert export.wait(90) == 0
+        for key in minio.keys("out/reused/"):
+            minio.delete(key)
+        goes_on.set()
+        assert answered.wait(30)
+    finally:
+        cluster.resume("n0")
+    wait_until(lambda: not minio.keys("out/reused/"), "the id to be withdrawn")
+    cluster.run("export", "keys", f"{ROOT}/out/reused", "--parts", 1)
+
+
 @pytest.mark.parametrize("pack", [bytes, gzip.compress])
 def test_a_sound_object_with_uneven_parts_matches_its_etag(s3, pack):
     cluster, minio, proxy = s3

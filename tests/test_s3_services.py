@@ -115,6 +115,29 @@ def test_a_directory_bucket_is_refused_by_name(s3, make_cluster):
         assert done.returncode == 1 and f"{root} is a directory bucket" in done.stderr.decode()
 
 
+def test_claims_of_two_dead_exports_refuse_no_later_one(s3):
+    cluster, server = s3
+    has_claimed = threading.Event()
+
+    def refuse_all_after_a_claim(request):
+        if has_claimed.is_set():
+            return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+        if request.command == "PUT" and "/claims/" in request.path:
+            has_claimed.set()
+        return None
+
+    server.meddle = refuse_all_after_a_claim
+    for table in ("dead1", "dead2", "later"):
+        submit(cluster, table, keys=[table.encode()])
+    for table in ("dead1", "dead2"):
+        has_claimed.clear()
+        assert cluster.run("export", table, "s3://crawl/out/claimed", check=False).returncode == 1
+    assert sum("/claims/" in name for name in server.objects) == 2
+    server.meddle = lambda request: None
+    cluster.run("export", "later", "s3://crawl/out/claimed")
+    assert server.objects["crawl/out/claimed/part-00000.txt"] == b"later\n"
+
+
 def test_of_two_exports_that_claim_a_target_at_once_exactly_one_appears(s3):
     cluster, server = s3
     both, waiting = threading.Barrier(2, timeout=30), [1, 2]

@@ -6,7 +6,7 @@ A tester, a model, found it.
 
 **Cause.** Each try has other bytes, so it took the dead try's claim for a rival's.
 
-**Fix.** A claim now holds the bytes. A later writer puts those in place of its own, which is safe even if the first is only slow, and the command then builds on that index. Exports share the code. Two writers that both die with different claims, or a claim of release 0.8.0, still need the deletion that the message names.
+**Fix.** A claim now holds the bytes. A later writer puts those in place of its own, which is safe even if the first is only slow, and the command then builds on that index. Exports share the code. Two writers that both die were [mended later](dead-export-leaves-claim.md).
 
 **Test.** The case `failed-backup-blocks-all-later-ones`.
 

@@ -8,7 +8,7 @@ Found by later testing, by a model.
 
 **Fix.** `_SUCCESS` is a multipart upload that starts before the checks, and the export that finishes aborts it. A folder is renamed by a path through a *gate*, a folder with a random name that is made before the checks and goes with the draft.
 
-**Left.** A node that is paused before it writes the id may still put that in an emptied target. No reader is misled, but another table's export there is refused until it is deleted.
+**Left.** A node that is paused before it writes the id may still put that in an emptied target. It [now takes that back](dead-export-leaves-claim.md).
 
 **Tests.** `tests/test_s3_faults.py`; the case `paused-publisher-shows-half-a-folder`.
 

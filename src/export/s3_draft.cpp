@@ -69,6 +69,7 @@ class S3Draft final : public SharedDraft {
     check_vacant_or_ours();
     put_object(note(kFilesNote), fmt::to_string(fmt::join(names, "\n")));
     put_object_once(target_ + kIdFile, id_, drafts_);
+    withdraw_late_id(names.back());
     S3Upload marker = S3Upload::start(target_ + kSuccessFile);
     try {
       marker.add_part(Spool(uploads_.scratch));
@@ -120,6 +121,16 @@ class S3Draft final : public SharedDraft {
       return vacant;
     });
     if (!vacant && !is_ours()) refuse_occupied(target_.text());
+  }
+
+  // The notes are gone if another node has finished this export. If the target has been deleted since, and
+  // this node has put the id back, that would refuse all other exports.
+  void withdraw_late_id(const std::string& name) const {
+    const S3Url id = target_ + kIdFile;
+    if (find_object(note(name) + kUploadSuffix) || list_all(target_) != std::vector{id} || !is_ours()) return;
+    delete_object(id);
+    fail(Fault::kFailed, "the drafts of {} were removed, as when another node has finished it",
+         target_.text());
   }
 
   std::vector<std::string> read_lines(const std::string& name) const {

@@ -1,10 +1,10 @@
 #include "export/s3_output.h"
 
+#include <cstdlib>
 #include <random>
 #include <thread>
 #include <utility>
 
-#include "base/checksum.h"
 #include "base/error.h"
 #include "base/log.h"
 
@@ -60,41 +60,46 @@ class UploadOutput final : public Output {
   bool is_taken_ = false;
 };
 
-S3Url claims_for(const std::string& bytes, const S3Url& claims) {
-  return claims + fmt::format("{:016x}-", checksum(bytes));
+// Claims are listed in the order of their rounds. Those of release 0.8.0 have none, and come first.
+S3Url next_claim(const S3Url& claims) {
+  const std::vector<S3Url> earlier = list_all(claims + "r");
+  std::random_device dice;
+  const uint64_t round =
+      earlier.empty() ? 0 : std::strtoull(earlier.back().key.c_str() + claims.key.size() + 1, nullptr, 10);
+  return claims + fmt::format("r{:020}-{:016x}", round + 1, (uint64_t{dice()} << 32U) | dice());
 }
 
-// For a server with no conditional PUT. Each writer puts a claim and then lists all claims, so of two at
-// least one sees the other's. Whoever sees one for other bytes steps back for a random while.
-//
-// A claim has the bytes, and a later writer takes them for its own, since the first may have died.
-void put_by_claim(const S3Url& url, std::string bytes, const S3Url& claims) {
+// One round of Disk Paxos (Gafni and Lamport, 2003), so writers may die or pause at any step. A claim is put
+// empty, and then with the bytes of the latest claim that has any. They are chosen if it is still the latest.
+std::optional<std::string> try_to_choose(std::string bytes, const S3Url& claims) {
+  const S3Url claim = next_claim(claims);
+  const auto is_latest = [&](const std::vector<S3Url>& all) { return !all.empty() && all.back() == claim; };
+  put_object(claim, "");
+  const std::vector<S3Url> earlier = list_all(claims);
+  if (!is_latest(earlier)) return std::nullopt;
+  for (const S3Url& one : earlier) {
+    if (const std::string theirs = get_object(one).value_or(""); !theirs.empty()) bytes = theirs;
+  }
+  put_object(claim, bytes);
+  return is_latest(list_all(claims)) ? std::optional(bytes) : std::nullopt;
+}
+
+// For a server with no conditional PUT. Claims are deleted only once the object exists, so a writer that has
+// missed one finds that.
+void put_by_claim(const S3Url& url, const std::string& bytes, const S3Url& claims) {
   constexpr int kTries = 12;
   constexpr unsigned kMostPauseMs = 1000;
-  std::random_device dice;
   for (int tries = 1;; ++tries) {
-    const std::vector<S3Url> earlier = list_all(claims);
-    for (const S3Url& one : earlier) {
-      const std::optional<std::string> theirs = get_object(one);
-      if (theirs && one.key.starts_with(claims_for(*theirs, claims).key)) bytes = *theirs;
+    const std::optional<std::string> chosen = try_to_choose(bytes, claims);
+    if (find_object(url)) break;
+    if (chosen) {
+      put_object(url, *chosen);
+      break;
     }
-    const S3Url ours = claims_for(bytes, claims);
-    const S3Url claim = ours + std::to_string(dice());
-    put_object(claim, bytes);
-    std::vector<S3Url> rivals = list_all(claims);
-    std::erase_if(rivals, [&](const S3Url& one) { return one.key.starts_with(ours.key); });
-    const bool decided = find_object(url).has_value();
-    if (!decided && rivals.empty()) put_object(url, bytes);
-    delete_object(claim);
-    if (decided || rivals.empty()) {
-      for (const S3Url& one : earlier) delete_object(one);
-      return;
-    }
-    if (tries == kTries)
-      fail(Fault::kBadInput, "another command has claimed {}; finish that one, or delete {}", url.text(),
-           rivals.front().text());
-    std::this_thread::sleep_for(std::chrono::milliseconds(dice() % kMostPauseMs));
+    if (tries == kTries) fail(Fault::kFailed, "other commands keep claiming {}; try again", url.text());
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % kMostPauseMs));
   }
+  for (const S3Url& one : list_all(claims)) delete_object(one);
 }
 
 }  // namespace
