@@ -44,4 +44,4 @@ Three full runs in a row each failed in a case's set-up or trigger, because of w
 A model that had not written the change read it. It found five uses that could have hidden a real failure that comes only now and then. Three now first demand that the command did not fail, and two are plain assertions again.
 
 Two triggers became narrower. `undone_drain_never_ends` pauses the waiting command during the undo, since a drain that ends before the undo is right; it still fails on 0.8.0.
-`blackout_and_new_file_fail_job` cuts the power once an input is open, so it no longer tries a cut during the listing. A sibling for that is still to be written.
+`blackout_and_new_file_fail_job` cuts the power once an input is open, so it no longer tries a cut during the listing. `blackout_in_listing_and_new_file` does that. The input is not fixed by then, so it accepts the table with or without the new file.
