@@ -41,8 +41,6 @@ WITH_LAYERS = ["0.7.0"]
 WITH_TAKEDOWNS = ["0.6.0", *WITH_LAYERS]
 WITH_NIGHTS = ["0.4.0", "0.5.0", *WITH_TAKEDOWNS]
 RELEASES = {"0.1.0": TABLES} | dict.fromkeys(["0.2.0", "0.3.0", *WITH_NIGHTS], TABLES | CDX_TABLES)
-# They read input files by today's rules, so what they remember of those is used.
-READ_ALIKE = ["0.7.0"]
 
 
 def restore(cluster, archive, lost):
@@ -109,10 +107,7 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     # An older release may have misread its files, so their keys are compared once.
     report = submit_files(cluster, NIGHTS[5])
     assert (report["base_version"], report["changed"]) == (5, {"added": 0, "removed": 0})
-    if release in READ_ALIKE:
-        assert report["files_reused"] == 3
-    else:
-        assert report["files_reused"] == 0 and "earlier release" in report["files_unused"]
+    assert report["files_reused"] == 0 and "earlier release" in report["files_unused"]
     added = NIGHTS[5] | {"e": [b"org,host3)/added"]}
     report = submit_files(cluster, added)
     assert (report["version"], report["base_version"], report["files_reused"]) == (7, 6, 3)
@@ -129,7 +124,7 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
         (cluster.inputs / name).write_bytes(as_lines(keys))
     cluster.run("load", "grown", *(cluster.inputs / name for name in NIGHTS[3]))
     new_chunks = set(glob.glob(f"{cluster.folder}/*/data/*/chunk-*")) - chunks
-    assert bool(new_chunks) != (release in READ_ALIKE)
+    assert new_chunks
     assert not glob.glob(f"{cluster.folder}/*/data/*/damaged-*")  # pathlib's fails if a folder goes meanwhile
 
 

@@ -1,6 +1,6 @@
-"""The power fails as soon as a `--shared` job begins to list its files, and one more file reaches their folder
-before the nodes are back. The job must commit each old key once, with or without that file. The control kills
-the nodes too, but their disks keep what was written."""
+"""The power fails as soon as a `--shared` job begins to list its files, and one more file arrives before
+the nodes are back. The job must commit each old key once, with or without that file. The control kills the
+nodes too, but their disks keep what was written."""
 
 import os
 from pathlib import Path
@@ -31,5 +31,5 @@ def show(control):
     if client.returncode != 0:
         return True, f"submit exits {client.returncode}: {said[-500:]}"
     table, old = c.must("cat", "t"), b"".join(texts)
-    seen = f"the table has {len(table.splitlines())} keys, {'with' if LATER in table else 'without'} the new one"
+    seen = f"{len(table.splitlines())} keys, {'with' if LATER in table else 'without'} the new one"
     return table not in (sorted_text(old), sorted_text(old + LATER)), seen

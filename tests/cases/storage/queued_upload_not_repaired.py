@@ -16,7 +16,8 @@ def show(control):
     os.makedirs("fast")
     os.makedirs("slow")
     url_file("fast/keys", "12M", 2)
-    Mount("fast", "slow", ["--read-rate=200k"])
+    os.utime("fast/keys", (1, 1))  # a new file on a mount would be read twice
+    Mount("fast", "slow", ["--read-rate=200k", "--ctime-from-mtime"])
     if control:  # the same input, stored as a dataset
         c.must("load", "d", "in")
     c.must("submit", "t", "--shared", os.path.abspath("slow/keys"), "--detach")  # a long job to queue behind
