@@ -91,7 +91,9 @@ class LeaderTerm final : public Catalog::Term {
   std::string lineage() const override { return lineage_.SerializeAsString(); }
   bool holds() const override { return lease_->holds(); }
   std::function<bool()> proof() const override {
-    return [this, is_proven = lease_->proof()] { return has_recalled_ && is_proven(); };
+    return [this, is_proven = lease_->proof(), now_ms = boot_ms()] {
+      return has_recalled_ && now_ms < feed_->trusted_until_ms() && is_proven();
+    };
   }
   bool falters() const override { return lease_->falters(); }
   void require_room(uint64_t bytes) const override { feed_->require_room(bytes); }

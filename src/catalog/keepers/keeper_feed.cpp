@@ -330,6 +330,7 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   const uint64_t failures = failures_;
   const uint64_t room_checks = room_checks_;
   lock.unlock();
+  const int64_t asked_ms = boot_ms();
   keeper::Answer answer = group_.ask(keeper, request, charge);
   if (!may_join(answer.founding(), founding_))
     fail(Fault::kFailed, "the data folder of keeper {} belongs to another catalogue", group_.name(keeper));
@@ -344,6 +345,8 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   Follower& follower = followers_.at(keeper);
   follower.stamp =
       answer.standing() == keeper::SOUND && is_ours ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
+  if (follower.stamp) follower.asked_ms = asked_ms;
+  renew_trust();
   lessees_.add(answer, group_.nodes(), boot_ms());
   for (const keeper::Opened& one : answer.opened()) {
     int64_t& at_ms = opened_ms_.try_emplace({one.job(), one.reader()}, INT64_MIN).first->second;
@@ -357,6 +360,16 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   follower.failures_seen = failures;
   changed_.notify_all();
   return answer;
+}
+
+void KeeperFeed::renew_trust() {
+  for (const auto& [keeper, follower] : followers_) {
+    const int64_t since_ms = follower.asked_ms;
+    const int64_t until_ms = since_ms + trusted_ms(kLeaderTrustMs);
+    const auto has_answered = [&](const Follower& one) { return one.asked_ms >= since_ms; };
+    if (until_ms > trusted_until_ms_ && is_write_quorum(config_, followers_where(has_answered)))
+      trusted_until_ms_ = until_ms;
+  }
 }
 
 void KeeperFeed::send_everything(NodeId keeper) {

@@ -29,6 +29,8 @@ class KeeperFeed {
   void settle(bool is_last);
   // The last write that a quorum has, before any that has yet to be settled.
   Stamp settled() const { return {epoch_, settled_}; }
+  // On the boot clock. See `kLeaderTrustMs`.
+  int64_t trusted_until_ms() const { return trusted_until_ms_; }
   // Asks the keepers afresh, and throws kDisk if too few have room for a write of this size.
   void require_room(uint64_t bytes);
   // Makes this the config of the writes to come.
@@ -49,6 +51,7 @@ class KeeperFeed {
     std::optional<Stamp> stamp;  // only if it answers, and is sound
     bool answers = true;
     int64_t progress_ms = 0;
+    int64_t asked_ms = INT64_MIN;  // when the last call was sent that found it sound
     uint64_t incarnation = 0;
     uint64_t room_bytes = 0;
     uint64_t room_checks_seen = 0;  // as `failures_seen`
@@ -67,6 +70,7 @@ class KeeperFeed {
   keeper::Request new_request() const;
   keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {});
   void send_everything(NodeId keeper);
+  void renew_trust();
   void note_progress(NodeId keeper);
   void check_quorum_in_reach();
   NodeSet followers_where(const std::function<bool(const Follower&)>& holds) const;
@@ -81,6 +85,7 @@ class KeeperFeed {
   std::condition_variable changed_;
   Stamp head_;
   std::atomic<uint64_t> settled_ = 0;  // a sequence number
+  std::atomic<int64_t> trusted_until_ms_ = INT64_MIN;
   int unsettled_writes_ = 0;
   Stamp durable_;  // the last write that `await_quorum` has passed
   Lessees lessees_;

@@ -96,6 +96,12 @@ keeper::Answer ReadLease::recall(Stamp write, int64_t now_ms) {
 void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, keeper::Answer& answer,
                          int64_t now_ms) {
   const std::scoped_lock lock(mutex_);
+  if (request.has_fence()) {
+    answer.set_led_ago_ms(static_cast<uint64_t>(now_ms - led_ms_.value_or(started_ms_)));
+    answer.set_was_led(led_ms_.has_value());
+  } else if (request.epoch() != 0 && request.epoch() >= answer.promised_epoch()) {
+    led_ms_ = now_ms;
+  }
   verified_spell_ = answer.verified() ? std::optional(watch_spell) : std::nullopt;
   const Stamp before = std::exchange(stamp_, to_stamp(answer.stamp()));
   // Of writes that it has loaded, or been sent all together, it cannot tell.

@@ -100,6 +100,7 @@ class LeaseGrants {
   Stamp stamp_;
   Stamp visible_;
   std::optional<int64_t> unsettled_since_ms_;
+  std::optional<int64_t> led_ms_;  // when it last answered a leader
   std::optional<uint64_t> verified_spell_;
   std::map<std::pair<NodeId, uint32_t>, int64_t> ends_ms_;  // by node and life
   std::map<Opening, int64_t> opened_ms_;                    // until a leader has been told

@@ -145,6 +145,24 @@ TEST(LeaseGrants, NameLeasesAgainAfterAChangeOfKeepers) {
   EXPECT_EQ(count_lessees({0, 1, 3}, 10'200), 1);
 }
 
+TEST(LeaseGrants, TellAFenceWhenTheyLastAnsweredALeader) {
+  LeaseGrants grants(0);
+  const auto follow = [&](uint64_t epoch, bool is_fence, int64_t now_ms) {
+    keeper::Request request;
+    request.set_epoch(epoch);
+    if (is_fence) request.set_fence(true);
+    keeper::Answer answer;
+    answer.set_promised_epoch(5);
+    grants.follow(request, 0, answer, now_ms);
+    return std::pair(answer.was_led(), static_cast<int>(answer.led_ago_ms()));
+  };
+  EXPECT_EQ(follow(5, true, 100), std::pair(false, 100));
+  follow(5, false, 200);
+  follow(4, false, 300);  // that leader has learnt of the later one
+  follow(0, false, 400);
+  EXPECT_EQ(follow(6, true, 500), std::pair(true, 300));
+}
+
 // They start with `kOld` settled. The leader is on keeper 0.
 class ThreeKeepers {
  public:

@@ -231,6 +231,17 @@ bool may_pass_over_writes(const KnownConfig& known, const KeeperAnswers& answers
   return !known.age.is_named || known.has_other_history || !is_sure_of_last_write(known.config, answers);
 }
 
+// Keepers that have all started anew, as after a restore, leave nobody to wait for.
+void require_old_leader_ended(const keeper::Config& config, const KeeperAnswers& fenced) {
+  const bool are_all_here =
+      std::ranges::all_of(members_of(config), [&](NodeId keeper) { return fenced.contains(keeper); });
+  for (const auto& [node, answer] : fenced)
+    if (answer.led_ago_ms() < kLeaderTrustMs && (answer.was_led() || !are_all_here))
+      fail(Fault::kUnreachable,
+           "etcd has started anew, and the leader of the old one may answer for up to {} s more",
+           kLeaderTrustMs / 1000);
+}
+
 RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Request request, Stamp stamp) {
   std::string bytes;
   for (;;) {
@@ -312,6 +323,8 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   // The config names the history, so it must not be of other records than those that are taken.
   if (known.age != std::max(Age(newest), etcd_age) || of_etcd.stamp != etcd_age.stamp)
     fail(Fault::kUnreachable, "the keepers' answers changed during the election");
+
+  if (is_new_etcd && !is_new) require_old_leader_ended(known.config, fenced);
 
   Recovered result{.previous = std::max(Age(newest), etcd_age).stamp,
                    .config = without_lost_keepers(known.config, fenced)};

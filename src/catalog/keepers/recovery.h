@@ -6,6 +6,10 @@
 
 namespace prefixsort {
 
+// A leader answers for this long after it has called a write quorum of the keepers. Two leaders of one etcd
+// never overlap, but one that was given up may still have its own. So a new etcd's first leader waits it out.
+constexpr int64_t kLeaderTrustMs = 10'000;
+
 struct Recovered {
   RecordMap records{};  // without the config
   Stamp previous;       // the newest state that was found
