@@ -30,7 +30,7 @@ from .faults import (
     recorded,
     strike,
 )
-from .other_reads import connect
+from .other_reads import connect, fetch
 from .record import Event
 from .scenarios import Scenario, expect
 from .testbed import Node, Testbed
@@ -171,6 +171,28 @@ def reads_outlive_etcd(bed: Testbed, client: Client) -> None:
     client.await_everyone()
 
 
+def rolling_restart(bed: Testbed, client: Client) -> None:
+    """The table changes, and then all nodes but one are restarted in turn. That one is seldom asked for it, so
+    its view is old when keepers that have all started anew renew its lease for another table."""
+    operator = Operator(client)
+    operator.change()
+    client.submit("busy", ("url", 1000, SIZE), "upload", "--mirror", "before-commit")
+    for kept in bed.nodes[-2:]:
+        with readers(bed, operator, [kept]):
+            time.sleep(1)
+        operator.change()
+        for node in (node for node in bed.nodes if node is not kept):
+            with strike(bed, kill_node, node, Random(0)):
+                pass
+            client.await_everyone()
+            fetch(client, kept, "busy", None, ["--prefix", PREFIX])
+        for _ in range(5):
+            time.sleep(0.3)
+            fetch(client, kept, "busy", None, ["--prefix", PREFIX])
+        with readers(bed, operator, [kept]):
+            time.sleep(1)
+
+
 FAULTS = (kill_node, pause_node, pause_machine, cut_off, cut_pair, cannot_dial, cannot_be_dialled)
 CASES: dict[str, Scenario] = {f"leased_{fault.__name__}": changes_under(fault, False) for fault in FAULTS}
 CASES |= {f"leased_leader_{fault.__name__}": changes_under(fault, True) for fault in FAULTS[:4]}
@@ -178,3 +200,5 @@ CASES |= {"leased_reads_outlive_etcd": reads_outlive_etcd}
 CLUSTERS = dict.fromkeys(CASES, (7, 7))
 CASES |= {f"{name}_on_three": play for name, play in CASES.items() if name.endswith(("cut_off", "etcd"))}
 CLUSTERS = dict.fromkeys(CASES, (3, 3)) | CLUSTERS
+CASES["leased_rolling_restart"] = rolling_restart
+CLUSTERS["leased_rolling_restart"] = (4, 4)
