@@ -323,9 +323,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   // The config names the history, so it must not be of other records than those that are taken.
   if (known.age != std::max(Age(newest), etcd_age) || of_etcd.stamp != etcd_age.stamp)
     fail(Fault::kUnreachable, "the keepers' answers changed during the election");
-
   if (is_new_etcd && !is_new) require_old_leader_ended(known.config, fenced);
-
   Recovered result{.previous = std::max(Age(newest), etcd_age).stamp,
                    .config = without_lost_keepers(known.config, fenced)};
   result.config.set_founding(founding);
