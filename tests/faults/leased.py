@@ -172,8 +172,8 @@ def reads_outlive_etcd(bed: Testbed, client: Client) -> None:
 
 
 def rolling_restart(bed: Testbed, client: Client) -> None:
-    """The table changes, and then all nodes but one are restarted in turn. That one is seldom asked for it, so
-    its view is old when keepers that have all started anew renew its lease for another table."""
+    """The table changes, and then all nodes but one are restarted in turn. That one is seldom asked for it,
+    so its view is old when keepers that have all started anew renew its lease for another table."""
     operator = Operator(client)
     operator.change()
     client.submit("busy", ("url", 1000, SIZE), "upload", "--mirror", "before-commit")
