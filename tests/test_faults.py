@@ -29,6 +29,11 @@ CASES_BY_SUBJECT = {
     "tight_nights": "night_lopsided_merge_of_7_mb",
     "lateness": "late_clog_link_follower_small late_starve_leader_small",
     "bytes": "audit_cancelled audit_restart_all audit_pause audit_reset audit_cut_off_follower",
+    "appends": "append_kill_node append_power_loss_everywhere crawled_05 clerks_06",
+    "stalls": "stall_hung_disk stall_local_load_kill_node_midway stall_client_and_leader_die",
+    "lasting_faults": "lasting_kill_machine_leader lasting_cut_off_follower lasting_fill_disk_follower",
+    "layers": "tiered_rename_power_loss sifted_commit_leader_kill_node overlapped_packing_origin_kill_node",
+    "thin_links": "deep_queues_local",
 }
 
 

@@ -272,6 +272,22 @@ def test_damage_to_any_kind_of_file_fails_a_restore_by_name(story, harm):
     assert story.restore() == story.text()
 
 
+@pytest.mark.parametrize("is_lifted", [False, True])
+def test_a_lost_list_of_takedowns_is_written_anew_only_if_all_are_in_force(story, is_lifted):
+    story.first.run("takedown", "add", story.name, "--prefix", "zz", "--reason", "the first order")
+    story.back_up()
+    (name,) = (name for name, data in story.files().items() if b"the first order" in data)
+    (story.folder / name).unlink()
+    story.first.run("takedown", "add", story.name, "--prefix", "zzz")
+    if is_lifted:
+        story.first.run("takedown", "lift", story.name, 1)
+        done = story.first.run("backup", story.name, story.place, check=False)
+        assert done.returncode == 1 and name.encode() in done.stderr and b"takedowns" in done.stderr
+    else:
+        story.back_up()
+        assert story.restore() == story.text()
+
+
 @pytest.mark.parametrize(
     "kind, harm", [("s3", "flip"), ("folder", "flip"), ("folder", "cut"), ("folder", "lengthen")]
 )

@@ -36,6 +36,7 @@ def parse() -> argparse.Namespace:
     add("--machines", type=int, help="by default one for each of --nodes")
     add("--rounds", type=int, default=4, help="of one or two faults each")
     add("--outages", action="store_true", help="in place of the rounds, whole machines fail for long")
+    add("--appender", action="store_true", help="a writer appends to a table of its own throughout")
     add("--job-kib", type=int, default=2048, help="the largest input")
     add("--shapes", nargs="+", choices=SHAPES, default=USUAL_SHAPES, help="of the seeds' keys")
     add("--binary", default=os.environ.get("PREFIXSORT_BINARY", str(REPOSITORY / "build" / "prefixsort")))

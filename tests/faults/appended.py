@@ -1,9 +1,11 @@
 """Writers append and readers look, each at any node, while nodes, the leader and the power fail."""
 
+import contextlib
 import http.client
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
@@ -26,8 +28,9 @@ def lines_of(writer: int, number: int) -> list[str]:
 class Traffic:
     """A writer repeats each post until it is confirmed. Odd ones give no id, so they go on to the next."""
 
-    def __init__(self, bed: Testbed) -> None:
+    def __init__(self, bed: Testbed, table: str = "live") -> None:
         self.bed = bed
+        self.table = table
         self.over = threading.Event()
         self.confirmed: list[tuple[int, int]] = []
         self.seen: set[str] = set()  # by a read that has ended
@@ -37,7 +40,7 @@ class Traffic:
     def call(self, dice: Random, method: str, path: str, body: str | None = None) -> str | None:
         connection, headers = connect(self.bed, dice.choice(self.bed.nodes), 3)
         try:
-            connection.request(method, f"/v1/tables/live/{path}", body, headers)
+            connection.request(method, f"/v1/tables/{self.table}/{path}", body, headers)
             text = (response := connection.getresponse()).read().decode()
         except (OSError, http.client.HTTPException):
             time.sleep(0.05)
@@ -83,6 +86,23 @@ class Traffic:
             lambda: self.over.is_set() or (len(self.confirmed) >= posts and self.reads >= reads),
             "appends and reads to go on",
         )
+
+
+@contextlib.contextmanager
+def steady_appender(bed: Testbed) -> Iterator[None]:
+    """Beside a case that was written for a quiet cluster. In the end, all that was confirmed must be read."""
+    traffic = Traffic(bed, "steady")
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(traffic.write, 0)
+        try:
+            await_true(lambda: traffic.confirmed, "the first append")
+            yield
+        finally:
+            traffic.over.set()
+    writer.result()
+    dice = Random(3)
+    await_true(lambda: traffic.read_once(dice), "a last read of the appends")
+    bed.record.add("appends", confirmed=len(traffic.confirmed), reads=traffic.reads)
 
 
 def under(fault: faults.Fault) -> Scenario:

@@ -1,5 +1,6 @@
 """One run, inside its own namespaces. `__main__` starts it with its options as JSON."""
 
+import contextlib
 import json
 import os
 import re
@@ -9,6 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 from .answers import is_merge
+from .appended import steady_appender
 from .cases import CLUSTERS, RACKS, SCENARIOS
 from .checker import Checker
 from .client import Client
@@ -23,18 +25,23 @@ from .testbed import Setup, Testbed
 SMALL_CLUSTERS = ((4, 4), (3, 3), (6, 3), (5, 5), (7, 7), (8, 4), (4, 4))
 
 
+def run_case(bed: Testbed, client: Client, name: str, options: Event) -> None:
+    if name in SCENARIOS:
+        SCENARIOS[name](bed, client)
+    elif options["outages"]:
+        run_outages(bed, client, int(name), options["shapes"], options["job_kib"] << 10)
+    else:
+        run_seed(bed, client, int(name), options["rounds"], options["shapes"], options["job_kib"] << 10)
+
+
 def play(bed: Testbed, name: str, options: Event) -> None:
     client = Client(bed)
     if len(bed.machines) < len(bed.nodes):
         bed.record.add("shared_machines")
     try:
         client.await_everyone()
-        if name in SCENARIOS:
-            SCENARIOS[name](bed, client)
-        elif options["outages"]:
-            run_outages(bed, client, int(name), options["shapes"], options["job_kib"] << 10)
-        else:
-            run_seed(bed, client, int(name), options["rounds"], options["shapes"], options["job_kib"] << 10)
+        with steady_appender(bed) if options["appender"] else contextlib.nullcontext():
+            run_case(bed, client, name, options)
     except Stalled as stall:
         bed.record.add("broken", promise="progress", what=str(stall))
     except Unmet as unmet:
