@@ -19,6 +19,7 @@ Records::Change mark_open_jobs(const Records& records, const std::string& table,
   Records::Change change;
   for (const auto& [id, job] : records.jobs()) {
     if (job.state() > pb::JOB_RUNNING || table_of(job) != table) continue;
+    if (job.is_append() && job.base_job() == 0) continue;  // it goes on top of whatever it finds
     pb::JobRecord marked = job;
     (marked.*mark)(true);
     change.put_job(marked);
@@ -107,7 +108,6 @@ void check_table(const Records& records, const pb::JobSpec& spec) {
 }
 
 void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec) {
-  if (job.is_append() && job.base_job() == 0) return;  // it goes on top of whatever it finds
   if (job.table_removed() && spec.if_version() != 0) {
     fail(Fault::kConflict, "table {} was removed after the job was submitted, but version {} was expected",
          spec.table(), spec.if_version());
