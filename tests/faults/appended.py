@@ -18,6 +18,7 @@ from .seeded import lose_power_and_machine
 from .testbed import Testbed
 
 WRITERS = 6
+STEADY_TABLE = "steady"  # which `steady_appender` checks itself
 HOSTS = ("a", "m", "z")  # each post has a line under each
 
 
@@ -91,7 +92,7 @@ class Traffic:
 @contextlib.contextmanager
 def steady_appender(bed: Testbed) -> Iterator[None]:
     """Beside a case that was written for a quiet cluster. In the end, all that was confirmed must be read."""
-    traffic = Traffic(bed, "steady")
+    traffic = Traffic(bed, STEADY_TABLE)
     with ThreadPoolExecutor(1) as pool:
         writer = pool.submit(traffic.write, 0)
         try:

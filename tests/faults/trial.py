@@ -10,7 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 from .answers import is_merge
-from .appended import steady_appender
+from .appended import STEADY_TABLE, steady_appender
 from .cases import CLUSTERS, RACKS, SCENARIOS
 from .checker import Checker
 from .client import Client
@@ -94,7 +94,7 @@ def main(name: str, out: Path, options: Event) -> None:
         play(bed, name, options)
     except Exception:  # noqa: BLE001
         bed.record.add("broken", promise="harness", what=traceback.format_exc())
-    checker = Checker(bed.record.events)
+    checker = Checker([event for event in bed.record.events if event.get("table") != STEADY_TABLE])
     print(json.dumps({"findings": checker.check(), "counts": count(checker) + count_paths(bed)}))
 
 
