@@ -96,6 +96,7 @@ class Attempt {
     if (const uint32_t keep = unless_removed(list_versions).keep(); keep != 0) backup_.set_keep(keep);
     *steps_.step.mutable_survey() = backup_;
     note_damage(survey_ = steps_.run());
+    if (backup_.number() != 0 && !survey_.has_takedowns()) check_own_takedowns_replace(backup_.takedowns());
     if (options_.from_scratch) survey_.clear_spans();
     backup_.set_number(backup_.number() + 1);
     backup_.set_id(id_);
@@ -242,6 +243,17 @@ class Attempt {
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) throw;
     return {};
+  }
+
+  // Keys can be written anew, but a list may be the only record of a takedown. Later ones only lengthen it.
+  void check_own_takedowns_replace(const pb::BackupFile& lost) const {
+    const std::string own = unless_removed(fetch_takedowns_in_force).SerializeAsString();
+    const std::string_view start = std::string_view(own).substr(0, lost.bytes());
+    if (BackupPlace::describe(0, 0, BackupPlace::give_text(start)).checksum() == lost.checksum()) return;
+    fail(Fault::kCorrupt,
+         "{}. It lists takedowns that are not all in force here, and a new backup would drop them: put the "
+         "file back from a copy, or check the takedowns of {} and back it up to a new place",
+         survey_.warning(), name_);
   }
 
   // One of the last backup's that this cluster has never known has not been lifted, but lost with a
