@@ -10,4 +10,4 @@ Found by reading the fix for [long keys on thin links](long-key-fails-on-thin-li
 
 **Tests.** `NetworkTest.AHungReadTimesOutWhileLaterOnesKeepItsLinkBusy`. The case `cut-in-long-key-outlasts-a-minute` has the page's clock: 93 s before, 33 s after.
 
-**Cost.** If a connection breaks over 60 s into one reply, the read fails and is not tried again, as in 0.6.0.
+**Cost.** If a connection breaks over 60 s into one reply, the read failed and was not tried again, until [a later fix](short-cut-fails-slow-read.md).

@@ -165,6 +165,9 @@ bool CopyCall::take(Calls::Finished& finished, const Accept& accept) {
     if (finished.reply.error) throw Error(*finished.reply.error);
     accept(finished.reply.body);
   } catch (const Error& error) {
+    // Bytes were coming until it broke, so the silence begins only now.
+    if (finished.reply.outage == Outage::kBreak && now_ms - asked_ms_[holder] > kArrivingAfterMs)
+      last_rebuilding_ms_ = now_ms;
     note_failure(holder, error);
     return false;
   }
