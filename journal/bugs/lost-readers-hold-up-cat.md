@@ -10,6 +10,6 @@ Left by [an earlier fix](lost-readers-hold-reply-room.md), as its author, a mode
 
 **Rejected.** Closing only the holders finds a few readers at a time. A share for each host does not help against two lost hosts.
 
-**Cost.** While room is short, a reader whose link stalls for 5 s must dial again. A reader that is paused answers probes, so each of those can still hold room for 5 s.
+**Cost.** While room is short, a reader whose link stalls for 5 s must dial again. [Paused readers](paused-readers-hold-up-cat.md) needed one more fix.
 
 **Test.** The case `lost-readers-hold-up-cat`.

@@ -1,7 +1,13 @@
 #include "net/accepted_connection.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 namespace prefixsort {
 namespace {
+
+constexpr int kShortLimitMs = 5'000;
+constexpr int64_t kProbeGapMs = 1'000;
 
 class ServedRequest final : public Incoming {
  public:
@@ -38,12 +44,12 @@ class AcceptedConnection final : public Connection {
   // Clients that have lost their link hold room, or wait for it and would hold it next. All of them are found
   // at once, since those that wait are probed.
   void watch(int64_t now_ms) override {
-    constexpr int kShortLimitMs = 5'000;
-    constexpr int64_t kProbeGapMs = 1'000;
     Connection::watch(now_ms);
     if (closed() || !serves_client()) return;
     const bool is_owed = unanswered_ > 0 || outbox().has_unsent_bytes();
     const bool is_hurried = is_owed && context().options.lacks_reply_room();
+    if (is_hurried && has_missed_ping(now_ms)) return close("it answers no ping", Outage::kSilence);
+    if (!is_hurried) pinged_ms_.reset();
     if (std::exchange(is_hurried_, is_hurried) == is_hurried) return;
     limit_silence(socket(), is_hurried ? kShortLimitMs : kSilenceLimitMs);
     probe_path(socket(), is_hurried ? kProbeGapMs : kIdleProbeGapMs);
@@ -53,7 +59,22 @@ class AcceptedConnection final : public Connection {
   bool is_idle() const override { return Connection::is_idle() && !serves_client(); }
   Charge charge_of(const Frame& header) override { return header.charge; }
 
+  // The kernel of a paused client answers probes. A ping is never sent behind other bytes, which may be slow.
+  bool has_missed_ping(int64_t now_ms) {
+    if (is_inside_frame()) pinged_ms_.reset();
+    if (pinged_ms_) return now_ms - *pinged_ms_ > kShortLimitMs;
+    int unsent_bytes = 0;
+    ::ioctl(socket().native_handle(), SIOCOUTQ, &unsent_bytes);
+    if (now_ms < next_ping_ms_ || unsent_bytes > 0 || outbox().has_unsent_bytes()) return false;
+    pinged_ms_ = now_ms;
+    next_ping_ms_ = now_ms + kProbeGapMs;
+    send({.call = kPingCall});
+    return false;
+  }
+
   void on_frame(Frame frame) override {
+    pinged_ms_.reset();
+    if (frame.call == kPingCall) return;
     ++unanswered_;
     serve_request(
         context(), peer(), std::move(frame),
@@ -68,6 +89,8 @@ class AcceptedConnection final : public Connection {
 
   size_t unanswered_ = 0;
   bool is_hurried_ = false;
+  std::optional<int64_t> pinged_ms_;  // until anything comes
+  int64_t next_ping_ms_ = 0;
 };
 
 }  // namespace

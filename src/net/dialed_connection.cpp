@@ -161,6 +161,7 @@ bool DialedConnection::is_silent(int64_t now_ms) {
 }
 
 Charge DialedConnection::charge_of(const Frame& header) {
+  if (header.call == kPingCall) return {};
   const auto found = calls_.find(header.call);
   if (found == calls_.end()) fail(Fault::kCorrupt, "a reply belongs to no call");
   if (header.body.size() > kRecordBytes) long_reply_ = {found->second.made_ms, steady_ms()};
@@ -168,6 +169,7 @@ Charge DialedConnection::charge_of(const Frame& header) {
 }
 
 void DialedConnection::on_frame(Frame frame) {
+  if (frame.call == kPingCall) return send(std::move(frame));
   auto entry = calls_.extract(frame.call);
   if (!entry) return;
   Reply& reply = entry.mapped().reply;

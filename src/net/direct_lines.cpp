@@ -72,6 +72,11 @@ class DirectLines::Line {
     std::optional<Frame> reply;
     while (!handshake_ && !input.empty()) {
       std::optional<Frame> frame = parser_.feed(records_.open(input));
+      if (frame && frame->call == kPingCall) {
+        records_.seal(header_of(*frame, Role::kDialer), {}, output_);
+        flush();
+        continue;
+      }
       unanswered_ -= frame ? 1 : 0;
       if (frame && frame->call == call_) reply = std::move(frame);
     }

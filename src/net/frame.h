@@ -22,6 +22,9 @@ struct Frame {
   std::shared_ptr<const void> kept_until_sent;
 };
 
+// A listener sends a client an empty frame of this call, and the client sends it back if its process runs.
+constexpr uint64_t kPingCall = UINT64_MAX;
+
 // What goes before the body.
 std::string header_of(const Frame& frame, Role writer);
 
