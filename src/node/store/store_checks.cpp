@@ -231,6 +231,12 @@ void Store::set_aside(const FileKey& key) {
   Stored stored = files_.at(key);
   stored.is_damaged = true;
   put_unasked(std::move(stored));
+  // Or a power cut would give it its name back, and it would count until its next check.
+  try {
+    sync_folder(folder_of(std::get<0>(key)));
+  } catch (const Error& error) {
+    log("file_damaged", "{}", error.what());
+  }
 }
 
 void Store::claim(const pb::FileName& name, uint64_t digest) {

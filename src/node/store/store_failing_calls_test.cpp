@@ -14,6 +14,7 @@ namespace {
 
 thread_local int calls_until_failure = 0;
 thread_local int failure = 0;
+thread_local std::function<bool(const Path&)> may_sync;
 
 template <typename Result, typename... Args>
 Result call_or_fail(const char* name, Result failed, Args... args) {
@@ -92,6 +93,37 @@ TEST_P(FailingCallsTest, NoCopyIsLostOrSetAside) {
 
 INSTANTIATE_TEST_SUITE_P(Errors, FailingCallsTest, testing::Values(EMFILE, ENOMEM, EIO, ENOSPC, ENOENT));
 
+class SyncTest : public testing::Test {
+ protected:
+  SyncTest() {
+    store_.add_whole(1);
+    store_.add_whole(2);
+    failure = EIO;
+  }
+  ~SyncTest() override { may_sync = nullptr; }
+
+  VersionedStore store_;
+  const Path first_ = weakly_canonical(store_->path_of(VersionedStore::name_of(1)));
+};
+
+TEST_F(SyncTest, AFileThatCannotBeSyncedAtTheStartIsSetAsideAndTheOthersCount) {
+  may_sync = [&](const Path& path) { return path != first_; };
+  store_.restart();
+  EXPECT_EQ(store_.listed(pb::KIND_DAMAGED).size(), 1U);
+  EXPECT_TRUE(store_.reads_right(2));
+}
+
+TEST_F(SyncTest, SettingAFileAsideOutlastsAPowerCut) {
+  File::open_for_writing(first_).write_at(10, "rot");
+  bool is_synced = false;
+  may_sync = [&](const Path& path) {
+    is_synced |= path == first_.parent_path() && !exists(first_);
+    return true;
+  };
+  EXPECT_THROW(store_->check(VersionedStore::name_of(1)), Error);
+  EXPECT_TRUE(is_synced);
+}
+
 }  // namespace
 }  // namespace prefixsort
 
@@ -112,7 +144,12 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t at) {
   return call_or_fail("pwrite", ssize_t{-1}, file, bytes, size, at);
 }
 // No test here cuts the power, and thousands of real syncs would take minutes.
-int fsync(int file) { return call_or_fail("fcntl", -1, file, F_GETFD) < 0 ? -1 : 0; }
+int fsync(int file) {
+  using namespace prefixsort;
+  if (may_sync && !may_sync(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file))))
+    calls_until_failure = 1;
+  return call_or_fail("fcntl", -1, file, F_GETFD) < 0 ? -1 : 0;
+}
 int fstat(int file, struct stat* out) { return call_or_fail("fstat", -1, file, out); }
 int stat(const char* path, struct stat* out) { return call_or_fail("stat", -1, path, out); }
 int mkdir(const char* path, mode_t mode) { return call_or_fail("mkdir", -1, path, mode); }

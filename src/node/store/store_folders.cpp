@@ -159,7 +159,23 @@ void Store::load_file(Stored stored, std::set<Path>& unclaimed_runs) {
   }
   // Someone may have copied it here a moment ago.
   if (!stored.is_damaged && !checks_.vouches_for(stored.key(), InodeStatus::of(paths_of(stored)))) {
-    for (const Path& path : paths_of(stored)) File::open(path).sync();
+    const std::vector<File> files = open_all(stored);
+    const auto find_fault = [](const std::function<void()>& work) -> std::optional<Error> {
+      try {
+        work();
+        return std::nullopt;
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kDisk) throw;
+        return error;
+      }
+    };
+    const auto sync = [&] { std::ranges::for_each(files, &File::sync); };
+    // The kernel may have dropped the pages, so a second sync alone would prove nothing.
+    const auto prove = [&] {
+      sync();
+      examine(stored, open_all(stored));
+    };
+    if (const auto fault = find_fault(sync) ? find_fault(prove) : std::nullopt) note_damage(fault->what());
   }
   put(std::move(stored));
 }
