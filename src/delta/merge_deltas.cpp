@@ -1,6 +1,9 @@
 #include "delta/merge_deltas.h"
 
+#include <set>
+
 #include "delta/entry_joiner.h"
+#include "delta/segment_seeker.h"
 #include "exchange/owner/range_summary.h"
 #include "exchange/recovery/recovery_file.h"
 
@@ -90,7 +93,47 @@ class Composer {
   uint64_t added_bytes_ = 0;
 };
 
+// An ordinal in what the deltas rest on, or else the hash of a key that one adds. The top delta comes first.
+std::pair<uint64_t, uint64_t> source_of(uint64_t ordinal, std::span<const KeyFile* const> deltas) {
+  for (const KeyFile* delta : deltas) {
+    EditCursor edits(*delta);
+    const Shares shares = shares_by(edits, ordinal);
+    ordinal = shares.parent_ordinal;
+    if (!shares.is_own) continue;
+    KeyFileCursor keys(*delta);
+    if (!keys.seek_ordinal(shares.own_ordinal)) fail_to_fit();
+    return {UINT64_MAX, checksum(keys.entry().key)};
+  }
+  return {ordinal, 0};
+}
+
 }  // namespace
+
+void check_merged(const KeyFile& merged, const KeyFile& top, const Segment& parent) {
+  constexpr uint64_t kSamples = 4;
+  const pb::SegmentMetadata metadata = read_metadata(merged).segment();
+  std::vector<const KeyFile*> deltas{&top};
+  FileKey below = to_key(read_metadata(top).segment().parent());
+  for (const Segment* layer = &parent; below != to_key(metadata.parent()); layer = layer->parent()) {
+    if (layer->parent() == nullptr) fail_to_fit();
+    deltas.push_back(&layer->top());
+    below = to_key(layer->metadata().parent());
+  }
+  const uint64_t keys = metadata.kept().keys();
+  std::set<uint64_t> ordinals{keys - 1};
+  EditCursor edits(merged);
+  const uint64_t stride = 1 + (keys / kSamples);
+  for (uint64_t at = metadata.kept().digest() % stride; at < keys; at += stride) {
+    edits.seek(&EditSums::ordinal, at);
+    // Its first kept key, and both sides of the place where it removes and adds.
+    const uint64_t place = edits.after().kept + edits.before().added;
+    ordinals.insert({edits.before().ordinal(), place - 1, place});
+  }
+  for (const uint64_t ordinal : ordinals) {
+    if (ordinal < keys && source_of(ordinal, std::array{&merged}) != source_of(ordinal, deltas))
+      fail(Fault::kCorrupt, "a merged delta differs from those that it was made of");
+  }
+}
 
 void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out,
                   bool for_bundle) {

@@ -10,4 +10,8 @@ namespace prefixsort {
 void merge_deltas(const KeyFile& top, const Segment& parent, size_t deltas, std::unique_ptr<Medium> out,
                   bool for_bundle = false);
 
+// Throws kCorrupt unless `merged` takes its keys from where `top` and the deltas below it do, at a sample of
+// its edits. Both holders of a range merge alike and then delete those deltas, so a slip would be a loss.
+void check_merged(const KeyFile& merged, const KeyFile& top, const Segment& parent);
+
 }  // namespace prefixsort

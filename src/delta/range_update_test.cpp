@@ -109,6 +109,7 @@ class Nights {
     if (segment.parent() == nullptr || !has_full_edits(segment.top())) return;
     merge_deltas(segment.top(), *segment.parent(), most,
                  medium_of(File::create(files_.back() = folder_.new_path())));
+    check_merged(current().top(), segment.top(), *segment.parent());
   }
 
   // Stores the top delta as release 0.7.0 would have.
@@ -196,6 +197,25 @@ TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
       EXPECT_EQ(to_totals(segment.metadata().kept()), totals_of(keys));
       EXPECT_EQ(segment.metadata().prefix_sum(), prefix_sum(read, naive_prefixes(read)));
     }
+  }
+}
+
+TEST(RangeUpdate, AMergedDeltaWithTheRightCountsButOtherKeysIsRefused) {
+  const KeyCounts base{{"b", 1}, {"d", 1}, {"f", 1}};
+  const auto after = [&](Nights& nights, const KeyCounts& last) {
+    nights.run({.origins = {{{"a", 1}}}, .extends = true});
+    nights.run({.origins = {last}});
+    return nights.current();
+  };
+  Nights right(base);
+  const Segment segment = after(right, {{"a", 1}, {"b", 1}, {"c", 1}, {"f", 1}});
+  // Another key is added, and another is removed.
+  for (const KeyCounts& keys :
+       Origins{{{"a", 1}, {"b", 1}, {"e", 1}, {"f", 1}}, {{"a", 1}, {"b", 1}, {"c", 1}, {"d", 1}}}) {
+    Nights wrong(base);
+    after(wrong, keys);
+    wrong.merge_current(2);
+    EXPECT_THROW(check_merged(wrong.current().top(), segment.top(), *segment.parent()), Error);
   }
 }
 

@@ -34,13 +34,16 @@ Ordinals SegmentSeeker::own_ordinals_of(std::string_view key, Ordinals kept) {
   return {edits_.before().added, edits_.before().added};
 }
 
-SegmentSeeker::Shares SegmentSeeker::shares_at(uint64_t ordinal) {
-  if (!parent_) return {0, ordinal, true};
-  edits_.seek(&EditSums::ordinal, ordinal);
-  const EditSums& before = edits_.before();
-  const bool is_own = !edits_.is_past_end() && ordinal - before.added >= edits_.after().kept;
-  const uint64_t kept = is_own ? edits_.after().kept : ordinal - before.added;
+Shares shares_by(EditCursor& edits, uint64_t ordinal) {
+  edits.seek(&EditSums::ordinal, ordinal);
+  const EditSums& before = edits.before();
+  const bool is_own = !edits.is_past_end() && ordinal - before.added >= edits.after().kept;
+  const uint64_t kept = is_own ? edits.after().kept : ordinal - before.added;
   return {kept + before.removed, ordinal - kept, is_own};
+}
+
+Shares SegmentSeeker::shares_at(uint64_t ordinal) {
+  return parent_ ? shares_by(edits_, ordinal) : Shares{0, ordinal, true};
 }
 
 std::string_view SegmentSeeker::key_at(uint64_t ordinal) {

@@ -5,6 +5,14 @@
 
 namespace prefixsort {
 
+// How the keys before an ordinal divide between a delta and its parent.
+struct Shares {
+  uint64_t parent_ordinal;
+  uint64_t own_ordinal;
+  bool is_own;  // the key at that ordinal
+};
+Shares shares_by(EditCursor& edits, uint64_t ordinal);
+
 // Finds single keys, ordinals and positions in a segment that `has_positions`, and must outlive it. Each
 // answer costs at most a block of each layer, and less if it is near the one before.
 class SegmentSeeker {
@@ -19,12 +27,6 @@ class SegmentSeeker {
   uint64_t position_of(uint64_t ordinal);
 
  private:
-  // How the keys before an ordinal divide.
-  struct Shares {
-    uint64_t parent_ordinal;
-    uint64_t own_ordinal;
-    bool is_own;  // the key at that ordinal
-  };
   Shares shares_at(uint64_t ordinal);
   // `kept` is the key's place among those that are kept of the parent.
   Ordinals own_ordinals_of(std::string_view key, Ordinals kept);

@@ -140,4 +140,15 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   return result;
 }
 
+void check_append(const Manifest& current, const Totals& input, const Totals& result, bool unique) {
+  Totals due = input;
+  uint64_t distinct_keys = 0;
+  for (int range = 0; range < current.ranges_size(); ++range) {
+    due += to_totals(current.ranges(range).kept());
+    distinct_keys += current.ranges(range).distinct_keys();
+  }
+  if (unique ? result.keys < distinct_keys : result != due)
+    fail(Fault::kConflict, "the append would have lost keys of the table, so nothing was added; try again");
+}
+
 }  // namespace prefixsort

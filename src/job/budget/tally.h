@@ -28,4 +28,8 @@ struct TallyBase {
 // input's, by count, bytes and digest.
 Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base = {});
 
+// The right to append must not remove a key. Throws unless the result is the table's current keys and the
+// input's, or with `unique` has at least one of each of the former.
+void check_append(const Manifest& current, const Totals& input, const Totals& result, bool unique);
+
 }  // namespace prefixsort

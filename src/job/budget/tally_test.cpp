@@ -55,5 +55,18 @@ TEST(Tally, RefusesRangesThatAreNotTheInput) {
   EXPECT_THROW(tally(reread.files, reread.winners, splitters), Error);
 }
 
+TEST(Tally, AnAppendRemovesNothing) {
+  const KeyList splitters;
+  const Finished first = finish_ranges({{{"a", 2}, {"b", 1}}}, splitters, 0);
+  Manifest current;
+  current.add(
+      {1, std::make_shared<const pb::Manifest>(tally(first.files, first.winners, splitters).manifest)});
+  const Totals posts = totals_of({{"c", 1}});
+  EXPECT_NO_THROW(check_append(current, posts, totals_of({{"a", 2}, {"b", 1}, {"c", 1}}), false));
+  EXPECT_NO_THROW(check_append(current, posts, totals_of({{"a", 1}, {"b", 1}, {"c", 1}}), true));
+  EXPECT_THROW(check_append(current, posts, totals_of({{"a", 2}, {"x", 1}, {"c", 1}}), false), Error);
+  for (const bool unique : {false, true}) EXPECT_THROW(check_append(current, posts, posts, unique), Error);
+}
+
 }  // namespace
 }  // namespace prefixsort

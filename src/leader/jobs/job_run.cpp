@@ -123,6 +123,8 @@ void JobRun::check_guards(std::optional<uint64_t> keys) {
   check_table(context_.records, spec);
   if (spec.merge() && current_version(table).job() != record_.base_job())
     fail(Fault::kConflict, "table {} was rolled back while the merge ran; merge again", spec.table());
+  if (record_.is_append() && current_version(table).job() != record_.base_job())
+    fail(Fault::kConflict, "table {} was made while its first append ran; append again", spec.table());
   if (keys) check_shrinkage(spec, job_.tables.keys_of(table), *keys);
 }
 
@@ -198,6 +200,12 @@ void JobRun::commit(const auto& scheduler) {
     fail(Fault::kTaken, "table {0} has repeated lines; first run `prefixsort merge {0} -u /dev/null`",
          record_.spec().table());
   }
+  const Totals kept = to_totals(result.report.kept());
+  if (record_.is_append() && record_.base_job() != 0) {
+    check_append(job_.tables.repairer(record_.base_job()).subject().manifest,
+                 to_totals(job_.files.attempts.at(winners.front()).metadata.input().totals()), kept,
+                 record_.spec().layout().unique());
+  }
   report_.clear_input();
   report_.MergeFrom(result.report);
   report_.set_races(scheduler.races());
@@ -207,9 +215,10 @@ void JobRun::commit(const auto& scheduler) {
   add_restored_takedowns(context_, record_.spec().table(), *job_.plan, change);
   if (is_fleeting(record_)) change.put("plan", record_.id(), *job_.plan);
   const auto pay = [&](uint64_t bytes) { return job_.budget.pay(bytes * (job_.keepers + 2)); };
-  change.put(
-      "manifest", record_.id(),
-      make_layer(std::move(result.manifest), *job_.plan, job_.base ? &job_.base->version : nullptr, pay));
+  const StoredVersion* below = job_.base ? &job_.base->version : nullptr;
+  const pb::Manifest layer = make_layer(std::move(result.manifest), *job_.plan, below, pay);
+  check_layer(layer, uses_base() ? below : nullptr, kept);
+  change.put("manifest", record_.id(), layer);
   if (job_.base && uses_base()) {
     note_base(job_.base->version.record);
     if (!machine_.restorer()) {

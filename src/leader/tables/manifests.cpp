@@ -135,6 +135,25 @@ pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVe
   return layer;
 }
 
+void check_layer(const pb::Manifest& layer, const StoredVersion* base, const Totals& keys) {
+  const auto require = [](bool holds) {
+    if (!holds)
+      fail(Fault::kFailed, "its list of ranges does not add up, so nothing was committed; try again");
+  };
+  StoredVersion version;
+  for (size_t at = 0; const uint64_t job : layer.layers()) {
+    require(base != nullptr && at < base->manifest.layers().size() && base->manifest.layers()[at].job == job);
+    version.manifest.add(base->manifest.layers()[at++]);
+  }
+  const Ids numbers = to_ids(layer.numbers());
+  require(layer.layers().empty() ||
+          (std::ssize(numbers) == layer.ranges_size() &&
+           (numbers.empty() || std::cmp_less(numbers.back(), version.manifest.ranges_size()))));
+  version.manifest.add({0, std::make_shared<const pb::Manifest>(layer)});
+  require(version.totals() == keys);
+  require(base != nullptr || std::ranges::none_of(layer.ranges(), &pb::Manifest::Range::job));
+}
+
 void keep_needed_layers(const Records& records, const std::set<uint64_t>& needed,
                         const std::function<bool(uint64_t job)>& is_dead, Records::Change& change) {
   for (const uint64_t job : records.jobs_with("layer")) {

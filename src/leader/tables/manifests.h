@@ -36,6 +36,10 @@ pb::Plan plan_of(const Records& records, const StoredVersion& version);
 pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVersion* base,
                         const std::function<bool(uint64_t bytes)>& pay);
 
+// Throws unless a version with this layer could be loaded, and would have these keys. `base` is null for a
+// job that does not use one, whose record will then say that all of its segments are its own.
+void check_layer(const pb::Manifest& layer, const StoredVersion* base, const Totals& keys);
+
 // Adds to a `change` that drops the manifests of dead jobs: moves the layers that are still needed, and drops
 // those that no longer are.
 void keep_needed_layers(const Records& records, const std::set<uint64_t>& needed,

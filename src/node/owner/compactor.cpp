@@ -111,12 +111,18 @@ void merge_layers(Store& store, const FileKey& top, bool at_any_size, MergedDelt
   if (small == nullptr || sum_of(due, &LayerFigures::text_bytes) > kSmallTextBytes ||
       sum_of(due, &LayerFigures::stored_bytes) > kSmallTextBytes) {
     return replace(store, top, [&](const Segment& segment, File out) {
+      const Path path = out.path();
       merge(segment, medium_of(std::move(out)), false);
+      check_merged(KeyFile(File::open(path)), segment.top(), *segment.parent());
     });
   }
   const pb::FileName name = as_kind(to_name(top), pb::KIND_LAYER);
   std::string merged;
-  store.check_on_failure(name, [&] { merge(store.open_segment(name), medium_in(merged), true); });
+  store.check_on_failure(name, [&] {
+    const Segment segment = store.open_segment(name);
+    merge(segment, medium_in(merged), true);
+    check_merged(KeyFile(medium_in(merged)), segment.top(), *segment.parent());
+  });
   small->add(name, Member::of(std::move(merged)));
 }
 
@@ -138,8 +144,11 @@ void merge_with_small_layers(Store& store, Member& delta) {
       return;
     std::string merged;
     const pb::FileName parent = as_kind(metadata.parent(), pb::KIND_LAYER);
-    store.check_on_failure(
-        parent, [&] { merge_deltas(top, store.open_segment(parent), due.size(), medium_in(merged)); });
+    store.check_on_failure(parent, [&] {
+      const Segment below = store.open_segment(parent);
+      merge_deltas(top, below, due.size(), medium_in(merged));
+      check_merged(KeyFile(medium_in(merged)), top, below);
+    });
     delta.bytes = std::move(merged);
   });
 }
