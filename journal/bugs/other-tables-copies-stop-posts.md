@@ -1,11 +1,14 @@
-# Other tables copies stop posts
+# Other tables' copies stopped posts
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** While a node that holds several tables is drained, posts to another table get 503 after a minute, although that node holds nothing of it.
+**How it showed.** While a node that held several tables was drained, posts to another table got 503 after a minute, although that node held nothing of it.
 
-**Cause, by the tester's reading.** Each stored version or dataset orders three copies a node (src/job/copies/replica_repairer.cpp:10), marked as repairs (line 164), with no limit across tables. They run on `copies_`, of at most threads + 7 workers (src/node/node.h:91), and each new one goes ahead of all ordinary work (src/base/workers.cpp:36). A post's chunk copy and its check of the base are ordinary work on that pool (src/node/routes/files.cpp:23,43), so they starve. By reading, and by the run with the wider pool.
+**Cause.** Each version orders three repairs a node. They shared a pool of threads with a post's copy and its check of the base, and went ahead of those.
 
-**Fix.** None yet.
+**Fix.** Repairs have a pool of their own, so uploads, loads, `verify` and later nights' checks no longer queue behind them. A repair that an append waits for runs with the jobs' copies.
+Keeping one thread of the old pool from repairs was rejected by reading: that thread is what lets a repair pass those to a hung machine.
 
-**Test.** The case `other-tables-copies-stop-posts`, which is expected to fail.
+**Test.** The case `other-tables-copies-stop-posts`.
+
+**Cost.** During a repair a node may have twice as many copies under way. Repairs and mirrors that are already queued now share the link, where repairs went first.

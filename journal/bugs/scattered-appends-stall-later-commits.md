@@ -1,11 +1,13 @@
-# Scattered appends stall later commits
+# Scattered appends stalled later commits
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** Once small appends have touched a table's ranges one by one, the leader's sweep after a commit costs the square of the ranges for each kept version.
+**How it showed.** Once small appends had touched a table's ranges one by one, the leader's sweep after a commit cost the square of the ranges for each kept version.
 
-**Cause, by the tester's reading.** src/leader/tables/table_manager.cpp:474 forgets all sweeps at each commit. Line 499 then calls `is_shared_at_risk` for every dead job that still owns a segment. That calls `health()` of every version, whose `files_version()` walks all such jobs again, just to find its cache valid. Confirmed: `perf` puts 92% of the leader's time in `files_version`.
+**Cause.** For each ended job that still owned a segment, the sweep asked every version for its health. To find its cache valid, that walks all jobs whose segments the version names. `perf` put 92% of the leader's time there.
 
-**Fix.** None yet.
+**Fix.** A sweep asks each version once.
 
-**Test.** The case `scattered-appends-stall-later-commits`, which is expected to fail.
+**Test.** The case `scattered-appends-stall-later-commits`. With 80 versions of 570 ranges a merge now costs the leader 0.13 s, in one run on a busy machine.
+
+**Cost.** None.

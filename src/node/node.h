@@ -90,7 +90,8 @@ class Node {
   Workers ranges_{context_.limits.ranges_at_once, kJobNiceness + 10};
   Workers restoring_{export_slots(*context_.cluster.get()) + 1, kJobNiceness + 10};  // its mount may hang
   Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
-  Workers sampling_{kJobsAtOnce + 1, kJobNiceness};  // waits for its children's samples
+  Workers repairs_{context_.limits.ranges_at_once, kJobNiceness};  // may take hours, which no commit can wait
+  Workers sampling_{kJobsAtOnce + 1, kJobNiceness};                // waits for its children's samples
   Workers listing_{kJobsAtOnce + 1, kJobNiceness};
   Workers training_{1, kJobNiceness};
   Workers serving_{context_.limits.serving_threads, kJobNiceness, Rank::kServing};

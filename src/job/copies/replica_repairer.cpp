@@ -161,18 +161,46 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
     if (detours && world_.up(node) && node != state.node && node != target) from = node;
   }
   NodeCommand copy = copy_command(name, from, target, copy_counter(name));
-  copy.request.mutable_copy_file()->set_is_repair(state.safety == Safety::kExposed);
+  // A node has repairs take turns, and a copy that a job waits for should not queue with them.
+  copy.request.mutable_copy_file()->set_is_repair(state.safety == Safety::kExposed &&
+                                                  !hurried_.contains(item));
   return copy;
 }
 
-std::vector<NodeCommand> ReplicaRepairer::advance(RepairLevel effort) {
-  std::vector<NodeCommand> commands = advance_repairs(effort);
+void ReplicaRepairer::add_shared_work(const StoredVersion& other, Underway& underway) const {
+  if (!other.is_table() || other.record.spec().table() != subject_.record.spec().table() ||
+      !(other.record.is_append() || subject_.record.is_append()))
+    return;
+  for (const auto& [item, work] : running_) {
+    underway.ranges.insert(subject_.lower_bound(item));
+    ++underway.load[work.queue];
+  }
+  underway.has_checks |= checks_.have_begun();
+}
+
+bool ReplicaRepairer::has_layers_for(ReplicaRepairer& later) const {
+  return std::ranges::any_of(repaired_, [&](size_t item) {
+    const std::string from = subject_.lower_bound(item);
+    const size_t range = later.subject_.splitters.ranges_within(from, from).first;
+    return later.subject_.key(range) != subject_.key(item) && later.assess(range).safety == Safety::kExposed;
+  });
+}
+
+bool ReplicaRepairer::hurry(size_t item) {
+  if (!hurried_.insert(item).second) return false;
+  if (const NodeId node = assess(item).node; queues_.contains(node)) to_visit_.insert(node);
+  return true;
+}
+
+std::vector<NodeCommand> ReplicaRepairer::advance(RepairLevel effort, const Underway& others) {
+  std::vector<NodeCommand> commands = advance_repairs(effort, others);
   if (checks_.take_news()) swept_ = {};
-  if (idle()) checks_.start(commands, subject_.is_table() ? Counter::kMirror : Counter::kLoad);
+  if (idle() && !others.has_checks)
+    checks_.start(commands, subject_.is_table() ? Counter::kMirror : Counter::kLoad);
   return commands;
 }
 
-std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
+std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort, const Underway& others) {
   // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
   if (work_.contains(Safety::kRebuildable)) effort = RepairLevel::kReadable;
   const Versions now(world_.version, subject_.files_version());
@@ -188,7 +216,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
        subject_.is_table() ? std::exchange(files_.changed_ranges, {}) : std::vector<uint32_t>()) {
     if (range < items()) enqueue(range);
   }
-  if (!to_visit_.empty()) return start_work();
+  if (!to_visit_.empty()) return start_work(others);
   if (!work_.empty()) return {};
   // These grow with the cluster, and there may be thousands of tables.
   picker_.reset();
@@ -200,19 +228,28 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
   return {};
 }
 
-std::vector<NodeCommand> ReplicaRepairer::start_work() {
+std::vector<NodeCommand> ReplicaRepairer::start_work(const Underway& others) {
   if (!picker_) picker_.emplace(world_);
   picker_->update();
   std::vector<NodeCommand> commands;
   for (const NodeId node : std::exchange(to_visit_, {})) {
     std::deque<size_t>& queue = queues_[node];
-    for (; !queue.empty() && load_[node] < kTasksPerNode && picker_->rested(node); queue.pop_front()) {
-      const size_t item = queue.front();
-      const Assessment state = assess(item);
-      if (running_.contains(item) || !needs_work(state)) continue;
-      std::optional<NodeCommand> command = remedy(item, state);
-      if (!command) break;
-      start(item, state.safety, node, commands.emplace_back(std::move(*command)));
+    if (!hurried_.empty())
+      std::ranges::partition(queue, [&](size_t item) { return hurried_.contains(item); });
+    const unsigned others_load = others.load.contains(node) ? others.load.at(node) : 0;
+    for (auto next = queue.begin(); next != queue.end() && picker_->rested(node);) {
+      const size_t item = *next;
+      if (load_[node] + others_load >= kTasksPerNode + hurried_.count(item)) break;
+      if (!others.ranges.empty() && others.ranges.contains(subject_.lower_bound(item))) {
+        ++next;  // that copy may fail
+        continue;
+      }
+      if (const Assessment state = assess(item); !running_.contains(item) && needs_work(state)) {
+        std::optional<NodeCommand> command = remedy(item, state);
+        if (!command) break;
+        start(item, state.safety, node, commands.emplace_back(std::move(*command)));
+      }
+      next = queue.erase(next);
     }
     if (!queue.empty() && load_[node] < kTasksPerNode) to_visit_.insert(node);
     if (queue.empty()) queues_.erase(node);
@@ -223,19 +260,20 @@ std::vector<NodeCommand> ReplicaRepairer::start_work() {
 void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeCommand& command) {
   ++load_[queue];
   ++incoming_[command.target];
-  running_[item] = world_.now_ms;
+  running_[item] = {world_.now_ms, queue};
   // The target of a mirror's copy reads it back from its disk. The sender may have read only its cache.
   const bool checks = safety == Safety::kSpread && subject_.record.base_job() == 0;
-  command.settled = [this, item, checks, queue, node = command.node, target = command.target,
+  command.settled = [this, item, safety, checks, queue, node = command.node, target = command.target,
                      began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
     --load_[queue];
-    note_room(outcome, target, running_.extract(item).mapped());
+    note_room(outcome, target, running_.extract(item).mapped().began_ms);
     if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
       detoured_.insert(item);
     --incoming_[target];
     work_.erase(work);
     if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);
     if (!outcome.error) picker_->note_success(node);
+    if (safety == Safety::kExposed && !outcome.error) repaired_.insert(item);
     if (checks && !outcome.error) checks_.note_sound(target, subject_.file(item), began);
     to_visit_.insert(queue);
     enqueue(item);
@@ -264,7 +302,7 @@ pb::DiskRefusal ReplicaRepairer::refusal() const {
   pb::DiskRefusal refusal;
   if (!refusals_) return refusal;
   int64_t ended_ms = refusals_->last_ms;
-  for (const auto& [item, began_ms] : running_) ended_ms = std::min(ended_ms, began_ms);
+  for (const auto& [item, work] : running_) ended_ms = std::min(ended_ms, work.began_ms);
   refusal.set_error(refusals_->last);
   refusal.set_lasted_ms(std::max<int64_t>(0, ended_ms - refusals_->first_ms));
   refusal.set_ended_ago_ms(world_.now_ms - ended_ms);

@@ -27,10 +27,23 @@ class ReplicaRepairer {
     uint64_t unreadable = 0;
   };
 
+  // What the other versions of a table that takes appends have begun.
+  struct Underway {
+    std::set<std::string> ranges;  // that are being copied, by their lower bounds
+    std::map<NodeId, unsigned> load;
+    bool has_checks = false;
+  };
+
   ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files,
                   const FileIndex* index = nullptr);
 
-  std::vector<NodeCommand> advance(RepairLevel effort);
+  std::vector<NodeCommand> advance(RepairLevel effort) { return advance(effort, Underway()); }
+  std::vector<NodeCommand> advance(RepairLevel effort, const Underway& others);
+  void add_shared_work(const StoredVersion& other, Underway& underway) const;
+  // Whether it has copied a range that a later version has changed since, and has yet to repair.
+  bool has_layers_for(ReplicaRepairer& later) const;
+  // Has the item copied before all others. Returns whether that is news.
+  bool hurry(size_t item);
   // Files that can go at once, all together. Empty unless something has changed since the last call.
   // Those `in_transit` keep all their copies. No copy goes until those that stay in its place have been read
   // since their nodes last came up, which the next `advance` sees to.
@@ -38,6 +51,7 @@ class ReplicaRepairer {
 
   const StoredVersion& subject() const { return subject_; }
   bool idle() const { return work_.empty(); }
+  bool is_busy() const { return !idle() || checks_.have_begun(); }
   bool is_checking() const { return checks_.are_running(); }
   // Whether some of its work is for items at risk, and not only for the mirror.
   bool is_repairing() const { return !idle() && *work_.rbegin() >= Safety::kExposed; }
@@ -57,8 +71,8 @@ class ReplicaRepairer {
 
  private:
   const std::vector<uint32_t>& items_to_judge();
-  std::vector<NodeCommand> advance_repairs(RepairLevel effort);
-  std::vector<NodeCommand> start_work();
+  std::vector<NodeCommand> advance_repairs(RepairLevel effort, const Underway& others);
+  std::vector<NodeCommand> start_work(const Underway& others);
   bool are_checked(const pb::FileName& name, const std::vector<NodeId>& holders);
   void start(size_t item, Safety safety, NodeId queue, NodeCommand& command);
   void note_room(const Outcome& outcome, NodeId target, int64_t began_ms);
@@ -84,7 +98,13 @@ class ReplicaRepairer {
   std::multiset<Safety> work_;      // that of each item in work, when it began
   // Items whose usual remedy met a full or failing disk. Their next writes nothing on the node that had it.
   std::set<size_t> detoured_;
-  std::map<size_t, int64_t> running_;  // when each item's work began
+  struct Running {
+    int64_t began_ms = 0;
+    NodeId queue = kNoNode;
+  };
+  std::map<size_t, Running> running_;  // by item
+  std::set<size_t> hurried_;
+  std::set<size_t> repaired_;
   // By full or failing disks, since any work last succeeded.
   struct Refusals {
     int64_t first_ms = 0;  // shortly before the first of them

@@ -120,6 +120,47 @@ TEST_F(ReplicaRepairerTest, ARunThatComesBackRestoresItsRange) {
   EXPECT_LE(after_a_minute(), Safety::kSpread);
 }
 
+TEST_F(ReplicaRepairerTest, VersionsShareTheirCopiesAndAHurriedOneGoesBesideThem) {
+  constexpr size_t kRanges = 8;
+  const auto lines = std::make_shared<pb::Manifest>();
+  const auto splitters = std::make_shared<KeyList>();
+  for (uint64_t attempt = 100; attempt < 100 + kRanges; ++attempt) {
+    if (attempt > 100) splitters->add(std::to_string(attempt), 0);
+    pb::Manifest::Range& line = *lines->add_ranges();
+    line.set_job(kJob);
+    line.set_attempt(attempt);
+    line.set_parts(1);
+    segment_.mutable_name()->set_id(attempt);
+    index_.add(kOwner, segment_);
+  }
+  const auto version_of = [&](uint64_t job) {
+    StoredVersion version{.shared_splitters = splitters, .files = {{kJob, &index_.of_job(kJob)}}};
+    version.record.set_id(job);
+    version.record.mutable_spec();
+    version.record.set_is_append(true);
+    version.manifest.add({job, lines});
+    return version;
+  };
+  constexpr auto kSafe = ReplicaRepairer::RepairLevel::kSafe;
+  ReplicaRepairer replaced(version_of(kJob + 1), world_, index_.of_job(kJob + 1));
+  ReplicaRepairer current(version_of(kJob + 2), world_, index_.of_job(kJob + 2));
+  const std::vector<NodeCommand> begun = replaced.advance(kSafe);
+  const auto go_on = [&] {
+    ReplicaRepairer::Underway underway;
+    replaced.add_shared_work(current.subject(), underway);
+    Ids copied;
+    for (const NodeCommand& command : current.advance(kSafe, underway))
+      copied.push_back(command.request.copy_file().name().id());
+    return copied;
+  };
+  ASSERT_EQ(begun.size(), 3U);
+  EXPECT_EQ(go_on(), Ids());
+  current.hurry(begun.front().request.copy_file().name().id() - 100);
+  EXPECT_EQ(go_on(), Ids());
+  current.hurry(4);
+  EXPECT_EQ(go_on(), Ids{104});
+}
+
 TEST_F(ReplicaRepairerTest, ALaterVersionFollowsTheCopiesOfASegmentThatItShares) {
   const NodeId partner = world_.copy_sets.partners(kOwner).front();
   index_.add(partner, segment_);

@@ -28,6 +28,8 @@ struct StoredVersion {
   // An *item* is a range's segment, or a dataset's chunk.
   size_t items() const { return manifest.ranges_size() + dataset.chunks_size(); }
   FileKey key(size_t item) const;
+  // Of a table. It names a range across versions.
+  std::string lower_bound(size_t item) const { return item == 0 ? "" : splitters.key(item - 1); }
   pb::FileName file(size_t item) const { return to_name(key(item)); }
   const std::vector<NodeId>& holders(size_t item) const;  // up or not
   // Rises whenever any of its files comes or goes.

@@ -1,6 +1,7 @@
 #include "job/planning/base.h"
 
 #include "exchange/planning/plan.h"
+#include "job/scheduling/safety.h"
 
 namespace prefixsort {
 
@@ -31,6 +32,27 @@ std::vector<std::optional<Base::Overlap>> Base::overlaps(const KeyList& splitter
     }
   }
   return found;
+}
+
+bool Base::may_share(size_t range, const World& world) const {
+  return shares_ranges_at_risk ? first_holder(range, world) != kNoNode
+                               : machines_keeping(world, version.holders(range)) == 2;
+}
+
+bool Base::is_leaving_holder(NodeId node, size_t range, const World& world) const {
+  NodeView undrained = world.nodes.at(node);
+  return shares_ranges_at_risk && std::exchange(undrained.drained, false) && undrained.keeps() &&
+         std::ranges::count(version.holders(range), node) > 0 &&
+         machines_keeping(world, version.holders(range)) < 2;
+}
+
+NodeId Base::coming_holder(size_t range, NodeId owner, const World& world) const {
+  for (NodeId node = 0; shares_ranges_at_risk && files != nullptr && node < world.nodes.size(); ++node) {
+    if (world.keeps(node) && world.machine(node) != world.machine(owner) &&
+        files->shares_layers(owner, version.file(range), node))
+      return node;
+  }
+  return kNoNode;
 }
 
 NodeId Base::first_holder(size_t range, const World& world, NodeId last) const {

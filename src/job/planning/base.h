@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "job/copies/stored_version.h"
+#include "job/file_index.h"
 #include "job/world.h"
 
 namespace prefixsort {
@@ -14,6 +15,11 @@ struct Base {
   uint64_t prefix_sum = 0;  // its keys' D is at least this
   uint64_t copy_bytes = 0;  // on disk, of one copy of each range
   std::function<pb::DiskRefusal()> refusal = [] { return pb::DiskRefusal(); };  // of its mirror
+  std::function<void(size_t range)> hurry = [](size_t) {};  // the job waits for this range's second copy
+  // An append leaves the ranges that it does not touch as safe as they are, and their repair goes on. That
+  // takes a base that has been mirrored, since a spread range's runs go with its version.
+  bool shares_ranges_at_risk = false;
+  const FileIndex* files = nullptr;
 
   // The ranges with keys that a range of tonight's overlaps. There is one, unless the plan joins them.
   struct Overlap {
@@ -26,6 +32,13 @@ struct Base {
   };
   // For each of tonight's ranges.
   std::vector<std::optional<Overlap>> overlaps(const KeyList& splitters) const;
+  // Whether the new version may take the range over as it is held now.
+  bool may_share(size_t range, const World& world) const;
+  // Whether the node is being drained, but has the range's only other copy. That is a sound one, so an append
+  // may put its delta there, and the drain moves both.
+  bool is_leaving_holder(NodeId node, size_t range, const World& world) const;
+  // For an append: a node that the range's repair has sent the owner's lower layers to, or kNoNode.
+  NodeId coming_holder(size_t range, NodeId owner, const World& world) const;
   // The first holder that is up, or kNoNode.
   // `last` is taken only if no other is up.
   NodeId first_holder(size_t range, const World& world, NodeId last = kNoNode) const;

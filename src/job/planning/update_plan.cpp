@@ -5,7 +5,6 @@
 
 #include "exchange/planning/plan.h"
 #include "exchange/slice_budget.h"
-#include "job/scheduling/safety.h"
 #include "protocol/segment_names.h"
 #include "strings/lcp.h"
 
@@ -327,7 +326,7 @@ void leave_gaps(pb::Plan& plan, const Night& night, const pb::Layout& layout, co
     const pb::Manifest::Range& line = base.range(range);
     const bool stays = !is_touched[range] && line.parts() > 0 && line.has_prefix_sum() &&
                        (!layout.unique() || line.distinct_keys() == line.kept().keys()) &&
-                       machines_keeping(world, base.holders(range)) == 2;
+                       night.base.may_share(range, world);
     const uint64_t number = plan.weights_size();
     if (stays && !gaps.empty() && gaps.back() + 1 == number) continue;
     if (range > 0) splitters.add(base.splitters.key(range - 1), 0);

@@ -177,8 +177,9 @@ void Scheduler::review(uint32_t number) {
   for (const uint64_t attempt : job_.files.attempts_of_range[number]) {
     job_.budget.prove(job_.files.attempts.at(attempt).metadata);
     range.moved = everything();
-    Assessment assessed =
-        is_unchanged(number, attempt) ? Assessment{Safety::kMirrored} : judge_.assess(attempt);
+    Assessment assessed = is_unchanged(number, attempt) || has_leaving_partner(number, attempt)
+                              ? Assessment{Safety::kMirrored}
+                              : judge_.assess(attempt);
     if (assessed.safety >= state.safety) continue;
     state = std::move(assessed);
     best = attempt;
@@ -244,7 +245,7 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
   if (mirror_first_ || !job_.world.keeps(state.node) || ranges_[number].protects_by_copy) {
     // A delta waits until its base has a second holder, unless that one keeps failing.
     const bool is_delta = job_.files.attempts.at(attempt).metadata.has_parent();
-    const NodeId target = is_delta && ranges_[number].failures < 10 ? base_partner(number, state.node)
+    const NodeId target = is_delta && ranges_[number].failures < 10 ? delta_target(number, state.node)
                                                                     : job_.picker.mirror_target(state.node);
     if (target == kNoNode && is_delta) fail_if_base_has_no_room();
     if (target == kNoNode) return false;

@@ -108,6 +108,8 @@ class Scheduler {
   void update_by_heads(uint32_t number);
   const std::vector<NodeId>& base_holders(uint32_t number) const;
   NodeId base_partner(uint32_t number, NodeId owner) const;
+  bool is_leaving_partner(NodeId node, uint32_t number, NodeId owner) const;
+  bool has_leaving_partner(uint32_t number, uint64_t attempt) const;
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
   void check_base(uint32_t number);
   bool base_needs_review() const;
@@ -115,6 +117,7 @@ class Scheduler {
   void review_gap(uint32_t number);
   void fail_if_base_is_lost(uint32_t base_range);
   bool awaits_base_copy(const Range& range);
+  NodeId delta_target(uint32_t number, NodeId owner);
   void fail_if_base_has_no_room();
   bool may_spend_on_update(uint64_t bytes) const;
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);

@@ -57,13 +57,34 @@ NodeId Scheduler::base_partner(uint32_t number, NodeId owner) const {
         job_.picker.rested(node) && !job_.world.copy_sets.apart(owner, best))
       best = node;
   }
+  // Appends that always went to the leaving holder would stay a step ahead of the repair for ever.
+  for (const NodeId node : base_holders(number)) {
+    if (best == kNoNode && is_leaving_partner(node, number, owner) && job_.picker.rested(node) &&
+        job_.base->coming_holder(ranges_[number].base->range, owner, job_.world) == kNoNode)
+      best = node;
+  }
   return best;
+}
+
+bool Scheduler::is_leaving_partner(NodeId node, uint32_t number, NodeId owner) const {
+  const std::optional<Base::Overlap>& base = ranges_[number].base;
+  return base && job_.base && job_.world.keeps(owner) &&
+         job_.world.machine(node) != job_.world.machine(owner) &&
+         job_.base->is_leaving_holder(node, base->range, job_.world);
+}
+
+bool Scheduler::has_leaving_partner(uint32_t number, uint64_t attempt) const {
+  const std::vector<NodeId>& copies = job_.files.attempts.at(attempt).copies;
+  return std::ranges::any_of(copies, [&](NodeId owner) {
+    return std::ranges::any_of(copies, [&](NodeId node) { return is_leaving_partner(node, number, owner); });
+  });
 }
 
 // Then the base's own copies make the range safe, and the empty delta needs none.
 bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
-  return job_.files.attempts.at(attempt).metadata.change().none() &&
-         machines_keeping(job_.world, base_holders(number)) == 2;
+  const std::optional<Base::Overlap>& base = ranges_[number].base;
+  return job_.files.attempts.at(attempt).metadata.change().none() && base && job_.base &&
+         job_.base->may_share(base->range, job_.world);
 }
 
 // An update reads little or nothing of the copies that the new version rests on, so their holders check them
@@ -76,7 +97,9 @@ void Scheduler::check_base(uint32_t number) {
   const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata.has_parent();
   if (!range.updates && !is_delta && !range.is_gap) return;
   const auto require = [&](NodeId node, const auto& name) {
-    if (job_.world.keeps(node) && !checks_.require(node, name)) unchecked_.insert(number);
+    const bool counts = job_.world.keeps(node) ||
+                        (is_delta && job_.base->is_leaving_holder(node, range.base->range, job_.world));
+    if (counts && !checks_.require(node, name)) unchecked_.insert(number);
   };
   for (const uint32_t at : range.base->all) {
     for (const NodeId node : job_.base->version.holders(at)) require(node, job_.base->version.key(at));
@@ -122,7 +145,7 @@ void Scheduler::review_gap(uint32_t number) {
   bool safe = true;
   gaps_away_.erase(number);
   for (const uint32_t at : gap.base->all) {
-    if (machines_keeping(job_.world, job_.base->version.holders(at)) == 2) continue;
+    if (job_.base->may_share(at, job_.world)) continue;
     safe = false;
     if (job_.base->first_holder(at, job_.world) != kNoNode) continue;
     gaps_away_.insert(number);
@@ -156,6 +179,17 @@ bool Scheduler::awaits_base_copy(const Range& range) {
   unable_holder_ = range.failed_on;
   fail_if_base_has_no_room();
   return true;
+}
+
+// Where a finished delta's second copy goes, or kNoNode if it must wait for its base's repair.
+NodeId Scheduler::delta_target(uint32_t number, NodeId owner) {
+  if (const NodeId partner = base_partner(number, owner); partner != kNoNode) return partner;
+  if (const std::optional<Base::Overlap>& base = ranges_[number].base; base && job_.base) {
+    const NodeId coming = job_.base->coming_holder(base->range, owner, job_.world);
+    if (coming != kNoNode && job_.picker.rested(coming)) return coming;
+    job_.base->hurry(base->range);
+  }
+  return kNoNode;
 }
 
 // It waits as long as a table that was just removed may take to free its space.

@@ -28,10 +28,14 @@ std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const 
   // Its D counted the repeats that -u then dropped, and those whole.
   const uint64_t lost_bytes =
       kBaseDebtBytes + (2 * (report.input().totals().bytes() - report.kept().bytes()));
-  return Base{version, plan_of(context.records, version),
+  return Base{version,
+              plan_of(context.records, version),
               report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes),
               estimate_copy_bytes(context.files, version),
-              [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); }};
+              [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); },
+              [&tables, job = record.base_job()](size_t range) { tables.hurry(job, range); },
+              record.is_append() && tables.mirror_state(version.record) == pb::MIRROR_STATE_DONE,
+              &context.files};
 }
 
 JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,

@@ -198,6 +198,7 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
       if (needed.insert(held).second && has(held)) tend(kept(held), safe, now_ms);
     }
   }
+  finish_shared_work(needed, now_ms);
   salvage_layers();
   // Clearing away calls every node, and should not hold up a last count that a client waits for.
   const bool is_counting = std::ranges::any_of(jobs_.open, [&](uint64_t job) {
@@ -209,6 +210,30 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   }
   next_clearing_ms_ = now_ms + 250;
   clear_away(needed);
+}
+
+// An append replaces a version sooner than a large copy or check ends. That version then starts no more
+// copies, but stays until its work has ended, and the current one has built on it.
+void TableManager::finish_shared_work(std::set<uint64_t>& needed, int64_t now_ms) {
+  std::erase_if(busy_versions_, [&](uint64_t job) {
+    if (!has(job)) return true;
+    ReplicaRepairer& version = repairer(job);
+    const auto table = context_.records.tables().find(version.subject().record.spec().table());
+    if (table == context_.records.tables().end()) return true;
+    ReplicaRepairer& current = repairer(current_version(table->second).job());
+    const bool is_of_use = version.is_busy() || version.has_layers_for(current);
+    if (is_of_use && current.subject().record.is_append() && needed.insert(job).second)
+      tend(kept(job), RepairLevel::kReadable, now_ms);
+    return !is_of_use && &version != &current;
+  });
+}
+
+ReplicaRepairer::Underway TableManager::work_beside(const StoredVersion& version) {
+  ReplicaRepairer::Underway underway;
+  for (const uint64_t job : busy_versions_) {
+    if (job != version.record.id() && has(job)) repairer(job).add_shared_work(version, underway);
+  }
+  return underway;
 }
 
 TableManager::Losses TableManager::tables_with_losses() {
@@ -370,7 +395,8 @@ void TableManager::tend(Kept& entry, RepairLevel effort, int64_t now_ms) {
     entry.files_version = files_version;
     entry.next_scan_ms = now_ms + static_cast<int64_t>(entry.repairer.items() / 8);
   }
-  for (NodeCommand& command : entry.repairer.advance(effort)) {
+  for (NodeCommand& command : entry.repairer.advance(effort, work_beside(entry.repairer.subject()))) {
+    if (entry.repairer.subject().is_table()) busy_versions_.insert(job);
     entry.recount_due = true;
     context_.registry.run(job, std::move(command), entry.scope, "copy_failed");
   }
@@ -509,10 +535,14 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   if (charge.job != 0 && context_.files.version() == files_version) store_bookkeeping(context_, charge);
 }
 
-bool TableManager::is_shared_at_risk(uint64_t job) {
-  return std::ranges::any_of(live_versions_, [&](uint64_t version) {
-    return repairer(version).subject().files.contains(job) && repairer(version).health().at_risk > 0;
-  });
+// Those whose segments are named by a live version that has ranges at risk.
+std::set<uint64_t> TableManager::jobs_shared_at_risk() {
+  std::set<uint64_t> jobs;
+  for (const uint64_t version : live_versions_) {
+    if (repairer(version).health().at_risk == 0) continue;
+    for (const uint64_t job : repairer(version).subject().files | std::views::keys) jobs.insert(job);
+  }
+  return jobs;
 }
 
 // A dead job's segment stays while a live version names it. One that is only a parent of such a segment is
@@ -541,6 +571,7 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
   std::map<uint64_t, std::vector<PlacedFile>> by_payer;
   uint64_t payer = 0;
   const auto losses = jobs.empty() ? Losses() : tables_with_losses();
+  const auto shared_at_risk = jobs.empty() ? std::set<uint64_t>() : jobs_shared_at_risk();
   for (const uint64_t job : jobs) {
     invariant(context_.records.job(job).state() > pb::JOB_RUNNING,
               "only an ended job's files are cleared away");
@@ -553,7 +584,7 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     std::vector<PlacedFile> garbage = list_files(job, context_.files.of_job(job));
     // Files that were set aside, or that an old disk has brought back, may be the last copy of a segment that
     // a live version names.
-    const bool at_risk = is_shared_at_risk(job);
+    const bool at_risk = shared_at_risk.contains(job);
     if (at_risk) swept_.erase(job);
     const auto shared = shared_segments_.find(job);
     std::erase_if(garbage, [&](const PlacedFile& file) {

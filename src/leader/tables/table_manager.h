@@ -43,6 +43,8 @@ class TableManager {
   bool pinned(uint64_t job) const { return pins_.holds(job); }
   // Throws kMissing if the version is gone.
   ReplicaRepairer& repairer(uint64_t job) { return kept(job).repairer; }
+  // An append waits for a second copy of this range of the job's version.
+  void hurry(uint64_t job, size_t range) { has_work_ |= repairer(job).hurry(range); }
   void check_version(uint64_t job) const;  // throws kMissing unless the job's is kept
   bool has(uint64_t job) const { return kept_.contains(job); }
   // What this open job was given, and will need: its upload and lists, its datasets and its base.
@@ -92,13 +94,15 @@ class TableManager {
   LiveFiles live_files();
   void drop_old_versions();
   void clear_away(const std::set<uint64_t>& needed);
-  // Whether a live version that names segments of this job has ranges at risk.
-  bool is_shared_at_risk(uint64_t job);
+  std::set<uint64_t> jobs_shared_at_risk();
+  ReplicaRepairer::Underway work_beside(const StoredVersion& version);
+  void finish_shared_work(std::set<uint64_t>& needed, int64_t now_ms);
   void delete_dead_files(const std::function<bool(uint64_t)>& is_dead);
 
   LeaderContext& context_;
   std::map<uint64_t, Kept> kept_;
   std::map<uint64_t, Kept> uploads_;
+  std::set<uint64_t> busy_versions_;  // that have begun copies or checks, and not yet ended them all
   SharedLayers layers_;
   Pins pins_;
   InheritedPins inherited_pins_{context_.records, pins_};

@@ -20,11 +20,11 @@ bool Node::route_file_command(const Call& call, const std::shared_ptr<const pb::
       return true;
     case pb::Request::kCopyFile:
       answer_on(
-          copies_, call,
+          request->copy_file().is_repair() ? repairs_ : copies_, call,
           [=, this, task = context_.tasks.add(charge.job, request->copy_file().name().id())] {
             return copy_stored_file(context_, charge, request->copy_file(), *task);
           },
-          request->copy_file().is_repair(), request->copy_file().target());
+          false, request->copy_file().target());
       return true;
     case pb::Request::kRebuild:
       answer_on(
