@@ -83,6 +83,7 @@ pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const Restor
   const pb::BackupIndex index = steps.find_newest();
   if (!index.backups().empty()) options.permit(index.table());
   pb::Backup& backup = *steps.step.mutable_read() = choose_backup(index, spec.input(), options);
+  if (options.number == 0) steps.rule_out_old_copy(newest_backup(index));
   *backup.mutable_takedowns() = newest_backup(index).takedowns();
   const pb::BackupReply contents = steps.run();
   Totals totals;

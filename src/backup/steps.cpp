@@ -82,6 +82,32 @@ pb::BackupIndex BackupSteps::find_newest() {
   return index;
 }
 
+pb::Request BackupSteps::last_backup_request() const {
+  pb::Request request;
+  request.mutable_last_backup()->set_place((Path(step.place()) / BackupPlace::kFiles).lexically_normal());
+  return request;
+}
+
+void BackupSteps::record_as_last(const pb::Backup& backup) {
+  pb::Request request = last_backup_request();
+  pb::LastBackup& last = *request.mutable_last_backup();
+  last.set_root_identity(step.root().identity());
+  last.set_series(backup.series());
+  last.set_number(backup.number());
+  last.set_unix_ms(backup.unix_ms());
+  work.client().ask<pb::LastBackup>(request);
+}
+
+void BackupSteps::rule_out_old_copy(const pb::Backup& newest) {
+  const auto last = work.client().ask<pb::LastBackup>(last_backup_request());
+  if (last.series() == newest.series() ? last.number() > newest.number() : last.unix_ms() > newest.unix_ms())
+    fail(Fault::kFailed,
+         "the nodes see backup {0} as the newest in {1}, but this cluster has since made backup {2} there: "
+         "check their mounts or endpoints. To take this one anyway, without the takedowns of later backups, "
+         "add --backup {0}",
+         newest.number(), step.place(), last.number());
+}
+
 // A date is that of some client's clock, so nothing else that is known may speak against it.
 void BackupSteps::admit_readers(const pb::Backup& newest, const std::map<NodeId, pb::Backup>& last_seen) {
   std::set<NodeId> readers;

@@ -19,12 +19,16 @@ class BackupSteps {
   // A node may lack the mount, or have an old one, so all are asked, and the latest date counts. From then
   // on, only those that see this index or a later one get a restore's work.
   pb::BackupIndex find_newest();
+  // Every node may see an old copy of the place. Only the cluster that made a later backup there can tell.
+  void record_as_last(const pb::Backup& backup);
+  void rule_out_old_copy(const pb::Backup& newest);
 
   NodeWork work;
   pb::BackupStep step;
 
  private:
   pb::Request request() const;
+  pb::Request last_backup_request() const;
   void admit_readers(const pb::Backup& newest, const std::map<NodeId, pb::Backup>& last_seen);
   bool are_most_witnesses(bool has_backups) const;
 };

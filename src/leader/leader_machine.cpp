@@ -252,6 +252,8 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
       return answer([&] {
         return record_output_root(context_.records, request.record_output_root(), context_.host.unix_ms());
       });
+    case pb::Request::kLastBackup:
+      return answer([&] { return serve_last_backup(context_.records, request.last_backup()); });
     case pb::Request::kGetTicket:
       return answer([&] { return give_ticket(context_.records); });
     case pb::Request::kFindPosts:

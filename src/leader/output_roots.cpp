@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace prefixsort {
 
 pb::OutputRootList list_output_roots(const Records& records) {
@@ -19,6 +21,15 @@ pb::OutputRootList record_output_root(Records& records, const pb::RecordOutputRo
   root.set_recorded_unix_ms(unix_ms);
   records.write(Records::Change().put("roots", 0, list), {});
   return list;
+}
+
+pb::LastBackup serve_last_backup(Records& records, const pb::LastBackup& request) {
+  const uint64_t key = checksum(request.place());
+  if (request.number() != 0) records.write(Records::Change().put("backup", key, request), {});
+  const auto last = records.get<pb::LastBackup>("backup", key);
+  const bool counts = last && std::ranges::count(list_output_roots(records).roots(), last->root_identity(),
+                                                 &pb::OutputRoot::identity) > 0;
+  return counts ? *last : pb::LastBackup();
 }
 
 }  // namespace prefixsort
