@@ -10,8 +10,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr int64_t kStuckMs = 15'000;
-
 // When the member last took an entry, or a piece of a snapshot. Its database is written regardless.
 std::filesystem::file_time_type last_progress(const Path& folder) {
   auto latest = std::filesystem::file_time_type::min();
@@ -23,24 +21,31 @@ std::filesystem::file_time_type last_progress(const Path& folder) {
 }  // namespace
 
 EtcdHistoryCheck::EtcdHistoryCheck(const ClusterFile& cluster, size_t index, EtcdAccess& access)
-    : cluster_(cluster), index_(index), access_(access), moved_ms_(steady_ms()) {
+    : cluster_(cluster), index_(index), access_(access) {
   for (size_t member = 0; member < cluster.etcd.size(); ++member) members_.emplace_back(access);
 }
 
-std::optional<std::string> EtcdHistoryCheck::find_split() {
+std::optional<std::string> EtcdHistoryCheck::find_split(bool serves) {
+  if (contradicts_most(serves)) return "its keys differ from those of the other members";
+  if (is_stuck(serves)) return "it runs and reaches the other members, but takes none of their entries";
+  return std::nullopt;
+}
+
+bool EtcdHistoryCheck::contradicts_most(bool serves) {
+  try {
+    if (!serves) read(index_, false);  // a silent one is waited for only once
+  } catch (const Error&) {
+    return false;
+  }
   size_t contradicting = 0;
   for (size_t peer = 0; peer < members_.size(); ++peer) {
     try {
-      if (peer != index_ && contradicts(peer)) ++contradicting;
+      if (peer != index_ && contradicts(peer, serves)) ++contradicting;
     } catch (const Error&) {
       // No answer is no evidence.
     }
   }
-  if (contradicting > members_.size() / 2) return "its keys differ from those of the other members";
-  if (!is_stuck()) moved_ms_ = steady_ms();
-  if (steady_ms() - moved_ms_ > kStuckMs)
-    return "it runs and reaches the other members, but takes none of their entries";
-  return std::nullopt;
+  return contradicting > members_.size() / 2;
 }
 
 // The catalogue's head and the leader key: each change to etcd shows in one of them.
@@ -60,22 +65,23 @@ EtcdHistoryCheck::View EtcdHistoryCheck::read(size_t member, bool needs_quorum, 
 }
 
 // Reads that a quorum confirms never go back in time, and one revision has one content on all members.
-bool EtcdHistoryCheck::contradicts(size_t peer) {
+bool EtcdHistoryCheck::contradicts(size_t peer, bool serves) {
   const uint64_t before = read(peer, true).revision;
-  const bool serves = members_[index_].member_serves(index_);
   const View own = read(index_, serves);
   if ((serves && own.revision < before) || own.revision > read(peer, true).revision) return true;
   return read(peer, false, own.revision).keys != own.keys;
 }
 
 // A member never gives up entries that it has committed, so the leader's cannot follow them.
-bool EtcdHistoryCheck::is_stuck() {
-  if (members_[index_].member_serves(index_) || !answers_peers(index_)) return false;
+bool EtcdHistoryCheck::is_stuck(bool serves) {
+  if (serves) standstill_.end();
+  if (serves || !answers_peers(index_)) return false;
   size_t serving = 0;
   for (size_t peer = 0; peer < members_.size(); ++peer)
     if (peer != index_ && members_[peer].member_serves(peer) && answers_peers(peer)) ++serving;
   const auto progress = last_progress(cluster_.etcd[index_].dir);
-  return std::exchange(last_write_, progress) == progress && serving > members_.size() / 2;
+  if (std::exchange(last_write_, progress) != progress) standstill_.end();
+  return serving > members_.size() / 2 && standstill_.goes_on(steady_ms());
 }
 
 // The client port stays silent until the member has joined in. The peer port answers while it runs.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "catalog/etcd/etcd_client.h"
+#include "cluster/etcd/standstill.h"
 
 namespace prefixsort {
 
@@ -12,8 +13,9 @@ class EtcdHistoryCheck {
  public:
   EtcdHistoryCheck(const ClusterFile& cluster, size_t index, EtcdAccess& access);
 
-  // What shows that the running member has parted from a majority of all members, if anything does.
-  std::optional<std::string> find_split();
+  // What shows that the running member has parted from a majority of all members, if anything does. The
+  // caller has just asked whether it `serves`.
+  std::optional<std::string> find_split(bool serves);
   // Whether its etcd runs, even if it does not serve.
   bool answers_peers(size_t member) const;
 
@@ -23,15 +25,16 @@ class EtcdHistoryCheck {
     nlohmann::json keys;
   };
   View read(size_t member, bool needs_quorum, uint64_t revision = 0);
-  bool contradicts(size_t peer);
-  bool is_stuck();
+  bool contradicts(size_t peer, bool serves);
+  bool contradicts_most(bool serves);
+  bool is_stuck(bool serves);
 
   const ClusterFile& cluster_;
   size_t index_;
   EtcdAccess& access_;
   std::vector<EtcdClient> members_;  // a kept connection to each
   std::filesystem::file_time_type last_write_;
-  int64_t moved_ms_ = 0;
+  Standstill standstill_;
 };
 
 }  // namespace prefixsort

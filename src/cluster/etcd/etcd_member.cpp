@@ -116,7 +116,10 @@ class EtcdMember::Supervisor {
     const EtcdDisk disk = setup_->disk();
     if (disk == EtcdDisk::kOwn) {
       const bool has_doubts = !disk_fault_.empty() || failed_starts_ > 0;
-      const std::optional<size_t> peer = has_doubts ? setup_->find_serving_peer() : std::nullopt;
+      std::optional<size_t> peer = has_doubts ? setup_->find_serving_peer() : std::nullopt;
+      // This member may have led the others. Started at once, it could win their election again.
+      if (!peer && !disk_fault_.empty() && !is_damaged_ && pause(kAuditGapMs))
+        peer = setup_->find_serving_peer();
       if (peer && setup_->was_removed(*peer)) disk_fault_ = kRemoved;
       if (peer && !disk_fault_.empty()) return rejoin(*peer, disk_fault_);
       disk_fault_.clear();
@@ -250,8 +253,9 @@ class EtcdMember::Supervisor {
   // What shows that the running member's disk is of no use, if anything does.
   std::string audit() {
     try {
-      const std::optional<size_t> peer = setup_->serves() ? std::nullopt : setup_->find_serving_peer();
-      return peer && setup_->was_removed(*peer) ? kRemoved : setup_->find_split().value_or("");
+      const bool serves = setup_->serves();
+      const std::optional<size_t> peer = serves ? std::nullopt : setup_->find_serving_peer();
+      return peer && setup_->was_removed(*peer) ? kRemoved : setup_->find_split(serves).value_or("");
     } catch (const std::exception&) {
       return "";
     }

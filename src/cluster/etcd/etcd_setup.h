@@ -36,7 +36,7 @@ class EtcdSetup {
   bool was_removed(size_t peer);
   // Once the cluster file has given this member another address, tells the others.
   void announce_address();
-  std::optional<std::string> find_split() { return history_.find_split(); }
+  std::optional<std::string> find_split(bool serves) { return history_.find_split(serves); }
   // Takes this member off the list, if the others serve and it does not.
   void expel();
   // Whether another member takes this one for its leader, although none serves.

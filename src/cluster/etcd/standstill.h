@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+namespace prefixsort {
+
+// Tells a member of etcd that cannot follow the others from one that is merely late.
+class Standstill {
+ public:
+  // The member serves, or has taken an entry.
+  void end() { looks_ = 0; }
+  // It has done neither, though it runs and most members serve. A look that shows neither this nor the
+  // opposite, as when an answer is late, is left out. Returns whether the member is stuck.
+  bool goes_on(int64_t now_ms) {
+    if (looks_++ == 0) first_look_ms_ = now_ms;
+    return looks_ >= kLeastLooks && now_ms - first_look_ms_ > kStuckMs;
+  }
+
+ private:
+  static constexpr int64_t kStuckMs = 15'000;
+  // A cut or a pause between two looks shows nothing.
+  static constexpr int kLeastLooks = 3;
+
+  int looks_ = 0;
+  int64_t first_look_ms_ = 0;
+};
+
+}  // namespace prefixsort
