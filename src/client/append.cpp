@@ -26,9 +26,14 @@ class Posting {
   Posting(ClusterClient& client, const AppendRequest& request, OpenPost& post, const Totals& lines)
       : client_(client), request_(request), post_(post) {
     post.set_lines(lines);
+    if (request.unique && request.request_id.empty()) post.make_idempotent(request.table);
   }
 
-  uint64_t look_up() { return post_.look_up(asking()); }
+  uint64_t look_up() {
+    const uint64_t version = post_.look_up(asking());
+    if (!std::exchange(has_looked_, true)) request_.check_first();
+    return version;
+  }
 
   uint64_t send(std::string lines) try {
     using namespace std::chrono_literals;
@@ -136,6 +141,7 @@ class Posting {
   OpenPost& post_;
   int64_t end_ms_ = steady_ms() + request_.patience_ms;
   int unanswered_ = 0;
+  bool has_looked_ = false;
 };
 
 Appended compare_repeat(ClusterClient& client, const AppendRequest& request, OpenPost& post,

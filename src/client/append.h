@@ -12,11 +12,13 @@ constexpr size_t kMostSmallPostBytes = 1 << 20;
 
 struct AppendRequest {
   std::string table;
-  std::string request_id;                // may be empty
-  bool unique = false;                   // as `merge -u`
-  int64_t patience_ms = 0;               // counted from when its lines have been read
-  bool waits_for_room = false;           // if too many posts are waiting. Otherwise that throws
-  std::function<void()> check = [] {};   // is called while it waits, and may throw to stop
+  std::string request_id;               // may be empty
+  bool unique = false;                  // as `merge -u`
+  int64_t patience_ms = 0;              // counted from when its lines have been read
+  bool waits_for_room = false;          // if too many posts are waiting. Otherwise that throws
+  std::function<void()> check = [] {};  // is called while it waits, and may throw to stop
+  // Is called once the post has a ticket, and may throw to stop it.
+  std::function<void()> check_first = [] {};
   std::function<void()> stored = [] {};  // is called once a large post holds no memory any more
 };
 

@@ -48,6 +48,11 @@ void OpenPost::set_lines(const Totals& lines) {
   post_.set_digest(lines.digest + lines.bytes);
 }
 
+void OpenPost::make_idempotent(const std::string& table) {
+  post_.set_is_idempotent(true);
+  post_.set_digest(checksum(table, post_.digest()));
+}
+
 uint64_t OpenPost::look_up(const AskOptions& options) {
   refresh(options);
   state_.set_had_other_lines(state_.version() != 0 && state_.digest() != post_.digest());

@@ -22,6 +22,8 @@ class OpenPost {
   bool is_repeat() const { return is_repeat_; }
   // From then on, its owner does the looking.
   void set_lines(const Totals& lines);
+  // Call it after that, if a second post of the same lines to this table would change nothing.
+  void make_idempotent(const std::string& table);
   // As `version_with`.
   uint64_t look_up(const AskOptions& options);
   const pb::Post& message() const { return post_; }

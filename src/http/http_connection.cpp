@@ -218,7 +218,7 @@ void HttpConnection::end_stream() {
 
 void HttpConnection::end_after_response() { state_->ending = true; }
 
-bool HttpConnection::has_client_left() {
+bool HttpConnection::has_client_left(int patience_ms) {
   State& state = *state_;
   pollfd closed{state.descriptor, POLLRDHUP, 0};
   if (::poll(&closed, 1, 0) <= 0) return false;
@@ -227,7 +227,8 @@ bool HttpConnection::has_client_left() {
   if (state.request.version < 11) return state.request.is_read();
   // It may only have stopped sending. If it has gone, this draws a reset.
   if (!std::exchange(state.probed, true)) state.write(kContinue);
-  return false;
+  pollfd reset{state.descriptor, 0, 0};
+  return ::poll(&reset, 1, patience_ms) > 0;
 }
 
 bool HttpConnection::has_responded() const { return state_->responded; }

@@ -50,6 +50,11 @@ std::function<void()> ApiCall::watch_client() const {
   };
 }
 
+void ApiCall::check_is_awaited() const {
+  constexpr int kRoundTripMs = 500;
+  if (connection.has_client_left(kRoundTripMs)) throw ClientGone("it has hung up");
+}
+
 uint64_t ApiCall::await_leader() const {
   constexpr int64_t kShortStayMs = 1'000;
   Gateway::Slot stay;

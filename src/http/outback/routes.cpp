@@ -54,8 +54,9 @@ void post(const ApiCall& call) {
       return lines;
     };
   };
-  const Appended appended = append_body(call, {.table = call.names[0], .unique = true}, convert,
-                                        skips_bad_lines ? check_can_skip : nullptr);
+  const AppendRequest request{
+      .table = call.names[0], .unique = true, .check_first = [&] { call.check_is_awaited(); }};
+  const Appended appended = append_body(call, request, convert, skips_bad_lines ? check_can_skip : nullptr);
   if (replaces) replacer.remove_replaced();
   answer_count(call, "Added", appended.lines);
 }

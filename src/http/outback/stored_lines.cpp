@@ -101,6 +101,8 @@ uint64_t remove_in_turn(const ApiCall& call, const std::function<std::set<std::s
   Upload upload(call.client, spec, nullptr, options);
   size_t count = 0;
   try {
+    // Whatever the client posts after it has given up is then behind this job.
+    call.check_is_awaited();
     Gateway::Slot turn = call.gateway.take_removal_turn();
     if (const Ids ahead = jobs_ahead(call, upload.job()); !ahead.empty()) {
       turn = nullptr;

@@ -1,6 +1,7 @@
 #include "leader/jobs/append_log.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "base/haste.h"
 #include "job/versions.h"
@@ -48,16 +49,38 @@ uint64_t AppendLog::ticket() {
   return first_ + committed_ms_.size();
 }
 
+// By the digests of the idempotent ones: the id of the latest post with the same lines, if it may be recent.
+std::unordered_map<uint64_t, uint64_t> AppendLog::find_twins(const pb::Posts& posts) {
+  std::unordered_set<uint64_t> digests;
+  uint64_t from = ticket();
+  for (const pb::Post& post : posts.posts()) {
+    if (!post.is_idempotent()) continue;
+    digests.insert(post.digest());
+    from = std::min(from, post.ticket());
+  }
+  std::unordered_map<uint64_t, uint64_t> twins;
+  for (uint64_t number = std::max(from, first_), end = ticket(); number < end; ++number) {
+    const pb::AppendRecord recent = record(number);
+    for (int at = 0; at < recent.ids_size(); ++at)
+      if (digests.contains(recent.digests(at))) twins[recent.digests(at)] = recent.ids(at);
+  }
+  return twins;
+}
+
 pb::PostStates AppendLog::find(const pb::Posts& posts) {
   pb::PostStates states;
   states.set_ticket(ticket());
+  const auto twins = find_twins(posts);
   for (const pb::Post& post : posts.posts()) {
     pb::PostStates::State& state = *states.add_states();
-    const auto found = numbers_.find(post.id());
+    auto found = numbers_.find(post.id());
+    if (const auto twin = twins.find(post.digest());
+        found == numbers_.end() && twin != twins.end() && numbers_.at(twin->second) >= post.ticket())
+      found = numbers_.find(twin->second);
     state.set_is_too_late(found == numbers_.end() && post.ticket() < first_);
     if (found == numbers_.end()) continue;
     const pb::AppendRecord earlier = record(found->second);
-    const auto position = std::ranges::find(earlier.ids(), post.id()) - earlier.ids().begin();
+    const auto position = std::ranges::find(earlier.ids(), found->first) - earlier.ids().begin();
     state.set_digest(earlier.digests(static_cast<int>(position)));
     state.set_had_other_lines(state.digest() != post.digest());
     // One that was committed during this request has taken effect, whatever came next.

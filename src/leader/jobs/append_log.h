@@ -16,6 +16,9 @@ namespace prefixsort {
 // doubled. Once its job is accepted it needs no ticket, since the queue ends that job as soon as another
 // commits the post.
 //
+// An *idempotent* post has no request id, so its writer's retry has another id. It counts as committed by any
+// post of the same lines since its ticket. So a first try that was delayed cannot undo a later removal.
+//
 // Records age by a clock that runs only while a node leads. Each leader sets it going from the latest record.
 class AppendLog {
  public:
@@ -36,6 +39,7 @@ class AppendLog {
 
  private:
   pb::AppendRecord record(uint64_t number) const;
+  std::unordered_map<uint64_t, uint64_t> find_twins(const pb::Posts& posts);
   void catch_up();
   int64_t now_ms() const { return host_.steady_ms() - zero_ms_; }
 

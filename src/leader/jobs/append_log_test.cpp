@@ -47,6 +47,34 @@ TEST_F(AppendLogTest, ALonePostIsForgottenInTimeAndItsLateCopyIsRefused) {
   EXPECT_NO_THROW(successor.check(posts));
 }
 
+TEST_F(AppendLogTest, OnlyALaterCommitOfTheSameLinesCountsForAnIdempotentPost) {
+  ClockOnly host;
+  AppendLog log(host, records_);
+  pb::JobRecord job;
+  job.set_version(3);
+  pb::Post& retry = *job.mutable_spec()->mutable_append()->add_posts();
+  retry.set_id(1);
+  retry.set_digest(5);
+  retry.set_is_idempotent(true);
+  Records::Change change;
+  log.add(job, change);
+  records_.write(change, {});
+
+  pb::Posts posts;
+  for (const auto& [digest, ticket] : {std::pair(5, 0), {5, 1}, {6, 0}}) {
+    pb::Post& post = *posts.add_posts() = retry;
+    post.set_id(1 + posts.posts_size());
+    post.set_digest(digest);
+    post.set_ticket(ticket);
+  }
+  const pb::PostStates found = log.find(posts);
+  EXPECT_EQ(found.states(0).version(), 3);
+  EXPECT_FALSE(found.states(0).had_other_lines());
+  EXPECT_EQ(found.states(1).ByteSizeLong(), 0);
+  EXPECT_EQ(found.states(2).ByteSizeLong(), 0);
+  EXPECT_THROW(log.check(posts), Error);
+}
+
 class FullAppendLogTest : public AppendLogTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(LeaderChanges, FullAppendLogTest, testing::Bool());
 
