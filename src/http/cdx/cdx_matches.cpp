@@ -34,10 +34,26 @@ CdxMatches::CdxMatches(TableSet& tables, const CdxQuery& query, std::function<vo
   }
 }
 
+void CdxMatches::keep_page(const CdxPages& pages, uint64_t number) {
+  const bool collapses = !query_.collapser().is_settled();
+  if (!collapses && !tables_.is_view()) {
+    slices_ = pages.slices_of(number);
+    return;
+  }
+  const KeyBounds bounds = pages.bounds_of(number);
+  all_ = {bounds, bounds.from};
+  if (!collapses) return;
+  // Or each page in a long row without a match would look back through the others.
+  bool has_match = false;
+  scan(all_, [&](const CdxLine&, uint64_t) { return std::exchange(has_match, true); });
+  lead_in_credit_ = INT64_MAX / 2;
+  all_ = has_match ? stretch(bounds).value() : Stretch{{bounds.from, bounds.from}, bounds.from};
+}
+
 bool CdxMatches::is_worth_seeking() {
   constexpr size_t kFewBytes = 32 << 10;
   // What these do with a line may depend on all lines before it.
-  if (page_ || query_.resolves_revisits() || !query_.window().start.from.empty()) return false;
+  if (query_.window().page || query_.resolves_revisits() || !query_.window().start.from.empty()) return false;
   std::vector<std::pair<std::string, uint64_t>> lines;
   size_t bytes = 0;
   read(query_.bounds(), [&](const Entry& entry) {
@@ -85,7 +101,7 @@ std::optional<std::string> CdxMatches::step(std::string key, int64_t lines) {
 void CdxMatches::scan(const Stretch& stretch, const Take& take) {
   collapser_ = query_.collapser();
   RevisitResolver resolver;
-  if (query_.resolves_revisits()) catch_up(resolver);
+  if (query_.resolves_revisits()) catch_up(resolver, stretch.lead_in);
   ResumeKey start = query_.window().start;
   bool wants_more = true;
   RepeatFinder repeats(query_.variant().usual_form);
@@ -111,9 +127,8 @@ void CdxMatches::scan(const Stretch& stretch, const Take& take) {
   if (wants_more) start.check_passed();
 }
 
-void CdxMatches::catch_up(RevisitResolver& resolver) {
-  std::string end = query_.bounds().from;
-  if (page_) {
+void CdxMatches::catch_up(RevisitResolver& resolver, std::string end) {
+  if (!slices_.empty()) {
     read({}, [&](const Entry& entry) {
       end = entry.key;
       return false;
@@ -150,9 +165,8 @@ void CdxMatches::read(KeyBounds bounds, const Visit& visit) {
   if (few_) {
     for (const auto& [line, count] : *few_)
       if (!visit({line, 0, count})) return;
-  } else if (page_) {
-    page_->slices.empty() ? visit_all(TableSet::Cursor(tables_, page_->bounds), visit)
-                          : visit_all(TableCursor(tables_.head(), *page_), visit);
+  } else if (!slices_.empty()) {
+    visit_all(TableCursor(tables_.head(), {.slices = slices_}), visit);
   } else {
     read_tables(std::move(bounds), visit);
   }

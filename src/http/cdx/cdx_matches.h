@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/reading/table_set.h"
+#include "http/cdx/cdx_pages.h"
 #include "http/cdx/cdx_query.h"
 
 namespace prefixsort {
@@ -12,7 +13,7 @@ class CdxMatches {
   CdxMatches(TableSet& tables, const CdxQuery& query, std::function<void(uint64_t)> count_read);
 
   // From now on only this page counts, and it is read whole.
-  void keep_page(ReadOptions page) { page_ = std::move(page); }
+  void keep_page(const CdxPages& pages, uint64_t number);
   // Whether the lines are many, and a stretch of them gives what a scan of all would. Few are kept in memory.
   bool is_worth_seeking();
 
@@ -20,7 +21,7 @@ class CdxMatches {
     KeyBounds bounds;
     std::string lead_in;  // `collapse` must see the lines from this key on
   };
-  Stretch all() const { return {query_.bounds(), query_.bounds().from}; }
+  Stretch all() const { return all_; }
   // The lines within these bounds and the query's. None once `collapse` has had to look so far back that a
   // scan is quicker.
   std::optional<Stretch> stretch(KeyBounds bounds);
@@ -35,18 +36,19 @@ class CdxMatches {
 
  private:
   using Visit = std::function<bool(const Entry&)>;
-  // Only the page, or the few lines, if there are such.
+  // Only the slices, or the few lines, if there are such.
   void read(KeyBounds bounds, const Visit& visit);
   void read_tables(KeyBounds bounds, const Visit& visit);
-  // Shows it what precedes a page or a resume key.
-  void catch_up(RevisitResolver& resolver);
+  // Shows it what precedes the slices, or else this key.
+  void catch_up(RevisitResolver& resolver, std::string end);
   // Has it find the originals of this revisit and of those that follow, however far back they are.
   void search_originals(RevisitResolver& resolver, const std::string& revisit);
 
   TableSet& tables_;
   const CdxQuery& query_;
   std::function<void(uint64_t)> count_read_;
-  std::optional<ReadOptions> page_;
+  Stretch all_{query_.bounds(), query_.bounds().from};
+  std::vector<OrdinalSpan> slices_;  // of the page, unless `all_` has its bounds
   std::optional<std::vector<std::pair<std::string, uint64_t>>> few_;
   std::set<std::string> skipped_prefixes_;  // taken down or of other hosts, and not read
   CdxCollapser collapser_;

@@ -23,18 +23,17 @@ CdxPages::CdxPages(TableSet& tables, const KeyBounds& bounds, uint64_t page_bloc
     if (lines.keys <= lines_) continue;
     lines_ = lines.keys;
     spans_ = std::move(lines.spans);
-    if (tables.is_view()) largest_ = &one->seeker;
+    largest_ = &one->seeker;
   }
 }
 
-ReadOptions CdxPages::page(uint64_t number) const {
-  if (largest_ == nullptr) return {.slices = slices_of(number)};
+KeyBounds CdxPages::bounds_of(uint64_t number) const {
   const auto first_key = [&](uint64_t page) {
     const OrdinalSpan first = slices_of(page).front();
     return std::max(bounds_.from, largest_->key_at(first.range, first.begin));
   };
-  return {.bounds = {number == 0 ? bounds_.from : first_key(number),
-                     number + 1 == count() ? bounds_.to : first_key(number + 1)}};
+  return {number == 0 ? bounds_.from : first_key(number),
+          number + 1 == count() ? bounds_.to : first_key(number + 1)};
 }
 
 std::vector<OrdinalSpan> CdxPages::slices_of(uint64_t number) const {

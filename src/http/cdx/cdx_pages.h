@@ -17,13 +17,12 @@ class CdxPages {
 
   uint64_t blocks() const { return (lines_ + kBlockLines - 1) / kBlockLines; }
   uint64_t count() const { return (lines_ + page_lines_ - 1) / page_lines_; }
-  // A table's has slices, and a view's only bounds.
-  ReadOptions page(uint64_t number) const;
+  // Of a table's page. Only these can part the copies of one line.
+  std::vector<OrdinalSpan> slices_of(uint64_t number) const;
+  KeyBounds bounds_of(uint64_t number) const;
 
  private:
-  std::vector<OrdinalSpan> slices_of(uint64_t number) const;
-
-  TableSeeker* largest_ = nullptr;  // of a view's tables
+  TableSeeker* largest_ = nullptr;  // of the tables
   KeyBounds bounds_;
   uint64_t page_lines_;
   std::vector<OrdinalSpan> spans_;

@@ -94,7 +94,7 @@ class CdxSearch {
       throw HttpError(
           400, fmt::format("there is no page {}: they count from 0, and there are {}", page, pages.count()));
     if (pages.count() == 0) return;
-    matches_.keep_page(pages.page(query_.is_reversed() ? pages.count() - 1 - page : page));
+    matches_.keep_page(pages, query_.is_reversed() ? pages.count() - 1 - page : page);
     write_lines();
     // cdx_toolkit takes an empty answer for the end, and goes on after this one.
     if (query_.wants_json() && lines_left_ == window_.limit && lines_left_ > 0 && page + 1 < pages.count())

@@ -1,5 +1,5 @@
-"""A post waits in the leader's memory, behind a merge's upload, when the leader is paused. Its client gives up,
-posts it to another node and then deletes it, and both are confirmed. The old leader then goes on.
+"""A post waits in the leader's memory, behind a merge's upload, when the leader is paused. Its client gives
+up, posts it to another node and then deletes it, and both are confirmed. The old leader then goes on.
 In the control the first post is never sent."""
 
 import time
