@@ -77,6 +77,6 @@ Without it that case failed one run of two, where the second cut came 1.5 s afte
 ## Left
 
 - `cat` still asks the leader first, and so do downloads, look-ups of a missing table, and those of a range that has no holder.
-- A node that reaches the keepers but cannot be called delays every change by up to a lease, for as long as it has readers. In the case `uncallable-reader-delays-changes` a takedown takes 2.0 s in place of 0.04.
-- A leader that dies before it settles a write keeps the keepers from opening tables. In one run on five machines, with etcd's port closed, `cat` took 9.6 s in place of 0.02. An uncallable reader held that write open, so the window can be as long as a lease. `read_lease_test.cpp` has it as an expected failure.
+- A node that reaches the keepers but cannot be called still delays [two changes a minute](bugs/uncallable-reader-delays-changes.md).
+- A leader that dies before it settles a write keeps the keepers from opening tables. In one run on five machines, with etcd's port closed, `cat` took 9.6 s in place of 0.02. An uncallable reader held that write open, so the window can be as long as a lease. [No fix can remove that wait](bugs/unsettled-write-holds-reads.md).
 - A node that is told to stop could give its lease back.

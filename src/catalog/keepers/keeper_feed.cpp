@@ -165,14 +165,32 @@ void KeeperFeed::recall_leases(Stamp write) {
   std::unique_lock lock(mutex_);
   lessees_.expire(boot_ms());
   Lessees left = lessees_;
+  Lessees silent = left;
   lock.unlock();
   keeper::Request recall;
   set_stamp(recall.mutable_poll()->mutable_recall(), std::min(write, left.visible()));
   for (bool is_first = true; const int64_t wait_ms = left.expire(boot_ms()); is_first = false) {
     if (!lease_.holds()) fail(Fault::kStale, "the term ended before all readers knew of the write");
     if (!is_first) std::this_thread::sleep_for(kWatchersGap);
-    left.release(group_.ask_all(
-        left.nodes(), recall, [](const KeeperAnswers&) { return false; }, std::min(wait_ms, kRepeatAfterMs)));
+    const KeeperAnswers answers = group_.ask_all(
+        left.nodes(), recall, [](const KeeperAnswers&) { return false; }, std::min(wait_ms, kRepeatAfterMs));
+    left.release(answers);
+    silent.release(answers);
+  }
+  lock.lock();
+  bar(silent.renewed_in(lessees_));
+}
+
+// A node that renews its lease but cannot be called would hold up every write. Without one it asks the
+// leader.
+void KeeperFeed::bar(const std::vector<keeper::Lessee>& processes) {
+  constexpr int64_t kBarredMs = 60'000;
+  const std::scoped_lock lock(barred_mutex_);
+  std::erase_if(barred_until_ms_, [](const auto& bar) { return bar.second <= steady_ms(); });
+  for (const keeper::Lessee& one : processes) {
+    barred_until_ms_[{one.node(), one.life()}] = steady_ms() + kBarredMs;
+    log("lease_barred", "{} cannot be called, so its look-ups ask the leader for a minute",
+        group_.name(one.node()));
   }
 }
 
@@ -322,6 +340,14 @@ keeper::Request KeeperFeed::new_request() const {
   request.set_epoch(epoch_);
   request.set_founding(founding_);
   request.set_settled(settled_);
+  const std::scoped_lock lock(barred_mutex_);
+  for (const auto& [process, until_ms] : barred_until_ms_) {
+    if (until_ms <= steady_ms()) continue;
+    keeper::Lessee& barred = *request.add_barred();
+    barred.set_node(process.first);
+    barred.set_life(process.second);
+    barred.set_left_ms(static_cast<uint32_t>(3 * kProbeGap.count()));  // so that it ends with this leader
+  }
   return request;
 }
 

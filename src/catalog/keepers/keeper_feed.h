@@ -71,6 +71,7 @@ class KeeperFeed {
   keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {});
   void send_everything(NodeId keeper);
   void renew_trust();
+  void bar(const std::vector<keeper::Lessee>& processes);
   void note_progress(NodeId keeper);
   void check_quorum_in_reach();
   NodeSet followers_where(const std::function<bool(const Follower&)>& holds) const;
@@ -80,6 +81,9 @@ class KeeperFeed {
   Lease& lease_;
   const uint64_t epoch_;
   const Founding founding_;
+
+  mutable std::mutex barred_mutex_;
+  std::map<std::pair<NodeId, uint32_t>, int64_t> barred_until_ms_;  // by node and life
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -102,6 +102,9 @@ void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, k
   } else if (request.epoch() != 0 && request.epoch() >= answer.promised_epoch()) {
     led_ms_ = now_ms;
   }
+  std::erase_if(barred_until_ms_, [&](const auto& bar) { return bar.second <= now_ms; });
+  for (const keeper::Lessee& one : request.barred())
+    barred_until_ms_[{one.node(), one.life()}] = now_ms + one.left_ms();
   verified_spell_ = answer.verified() ? std::optional(watch_spell) : std::nullopt;
   const Stamp before = std::exchange(stamp_, to_stamp(answer.stamp()));
   // Of writes that it has loaded, or been sent all together, it cannot tell.
@@ -159,7 +162,8 @@ keeper::Answer LeaseGrants::serve(const keeper::Lessee& reader, const KeeperWatc
   forget_lapsed_pins(now_ms);
   for (const Opening one : opened)
     opened_ms_[opened_ms_.size() < kMostReaders ? one : Opening{one.job}] = now_ms;
-  if (reader.life() == kAnyLife) return answer;
+  const auto bar = barred_until_ms_.find({reader.node(), reader.life()});
+  if (reader.life() == kAnyLife || (bar != barred_until_ms_.end() && now_ms < bar->second)) return answer;
   const int64_t lease_ms = std::min<int64_t>(reader.left_ms(), lease_ms_);
   int64_t& end_ms = ends_ms_[{reader.node(), reader.life()}];
   end_ms = std::max(end_ms, now_ms + lease_ms);
@@ -209,6 +213,19 @@ void Lessees::release(const KeeperAnswers& answers) {
     for (const keeper::Lessee& process : answer.lessees())
       for (const uint32_t life : {process.life(), kAnyLife}) ends_ms_.erase({node, life});
   }
+}
+
+std::vector<keeper::Lessee> Lessees::renewed_in(const Lessees& later) const {
+  std::vector<keeper::Lessee> renewed;
+  for (const auto& [process, end_ms] : ends_ms_) {
+    const auto found = later.ends_ms_.find(process);
+    if (process.second == kAnyLife || found == later.ends_ms_.end() ||
+        found->second < end_ms + (read_lease_gap_ms(0) / 2))
+      continue;
+    renewed.emplace_back().set_node(process.first);
+    renewed.back().set_life(process.second);
+  }
+  return renewed;
 }
 
 bool vouch_for(const KeeperSnapshot& snapshot, const KeeperAnswers& answers) {

@@ -103,7 +103,8 @@ class LeaseGrants {
   std::optional<int64_t> led_ms_;  // when it last answered a leader
   std::optional<uint64_t> verified_spell_;
   std::map<std::pair<NodeId, uint32_t>, int64_t> ends_ms_;  // by node and life
-  std::map<Opening, int64_t> opened_ms_;                    // until a leader has been told
+  std::map<std::pair<NodeId, uint32_t>, int64_t> barred_until_ms_;
+  std::map<Opening, int64_t> opened_ms_;  // until a leader has been told
 };
 
 // The leader's side: the processes whose leases may not have ended.
@@ -117,6 +118,8 @@ class Lessees {
   Stamp visible() const { return visible_; }
   // Takes the answers to a recall.
   void release(const KeeperAnswers& answers);
+  // Those of these that have been given a new lease since. A process that is dead or cut off gets none.
+  std::vector<keeper::Lessee> renewed_in(const Lessees& later) const;
 
  private:
   Stamp visible_;
