@@ -158,6 +158,11 @@ bool ClockWitnesses::record(NodeId peer, std::string_view reading, int64_t asked
   Witness& witness = witnesses_[peer];
   const bool is_alike = read.incarnation == witness.incarnation && least_ms <= witness.most_ms + kSlackMs &&
                         witness.least_ms <= most_ms + kSlackMs;
+  // Another witness may have stood still with this machine, so one that has run on counts by itself.
+  const int64_t last_ms = std::exchange(witness.read_boot_ms, now_ms);
+  if (read.incarnation == witness.incarnation && last_ms > clock_doubted_ms &&
+      least_ms > witness.most_ms + kSlackMs + ((now_ms - last_ms) / 32))
+    clock_doubted_ms = now_ms;
   witness.incarnation = read.incarnation;
   witness.least_ms = least_ms;
   witness.most_ms = most_ms;

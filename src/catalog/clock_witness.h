@@ -38,6 +38,7 @@ class ClockWitnesses {
     uint64_t incarnation = 0;
     int64_t least_ms = 0;  // by which its clock was last ahead
     int64_t most_ms = 0;
+    int64_t read_boot_ms = 0;
     int64_t alike_since_us = 0;
     int64_t alike_since_boot_ms = 0;
     int64_t late_until_ms = 0;
