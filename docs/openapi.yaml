@@ -676,6 +676,7 @@ components:
         repeated_bytes: {type: integer}
         base_version: {type: integer, description: "The version that was reused, or 0"}
         changed: {type: object, required: [added, removed], additionalProperties: {type: integer}}
+        changed_exact: {type: boolean, description: "If false, both counts may be too high, by the same number"}
         unchecked_objects: {type: integer, description: S3 objects that had no checksum to compare}
         files_reused: {type: integer}
         files_unused: {type: string, description: "Why it read the files of its base again, if it did"}

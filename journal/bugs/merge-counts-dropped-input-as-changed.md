@@ -1,11 +1,16 @@
-# Merge counts dropped input as changed
+# A merge counted its dropped input as added and removed
 
-Found by a tester, a model. **It is open.**
+Found by a tester, a model.
 
-**How it showed.** If a `merge`'s `--remove` list has over 1,000 keys and names lines of its own input, the report counts those lines as both added and removed, though the table never had them.
+**How it showed.** A `--remove` list of over 1,000 keys named lines of the merge's own input. The report counted them as both added and removed, though the table never had them.
 
-**Cause, by the tester's reading.** by reading, src/job/budget/tally.cpp:134-136. `most_stayed = base.totals.keys - left_out.keys` takes every left-out key for one of the base, but a list that is applied by range also leaves out input keys there.
+**Cause.** Such a list is applied by range, to the base and the input alike. The tally took every key that a range had left out for one of the base. With more of them than the base has keys, its subtraction would also have wrapped.
 
-**Fix.** None yet.
+**Fix.** Each range says how many of those keys were the input's, whether it is updated or sorted anew.
 
-**Test.** The case `merge-counts-dropped-input-as-changed`, which is expected to fail.
+**A `submit` cannot always know.** It sorts a range anew exactly where a look at the old keys would cost more than it saves, and that look would count against the byte bound. So its counts are then only an upper limit.
+The report now says which they are, in `changed_exact`, and the summary and the status page say "at most". The fault tests' checker holds every count that is called exact to its model.
+
+**Tests.** `nights/merge_counts_dropped_input_as_changed`; `Tally.CountsOnlyTheBasesKeysAsRemoved`; `Tally.SaysThatASubmitsCountsAreOnlyALimit`.
+
+**Cost.** Two more fields in stored records. A merge that 0.8.0 left open may still count too many.

@@ -54,9 +54,10 @@ void print_summary(const Json& report) {
   if (report["base_version"] > 0) {
     const uint64_t kept = report["keys"].get<uint64_t>() - report["changed"]["added"].get<uint64_t>();
     const uint64_t files = report["files_reused"];
-    tell("  since version {}: {} added and {} removed; the other {} were not sent{}",
-         report["base_version"].dump(), format_count(report["changed"]["added"], "key"),
-         format_count(report["changed"]["removed"]), format_count(kept),
+    tell("  since version {}: {}{} added and {} removed; the other {} were not sent{}",
+         report["base_version"].dump(), report["changed_exact"] == true ? "" : "at most ",
+         format_count(report["changed"]["added"], "key"), format_count(report["changed"]["removed"]),
+         format_count(kept),
          files > 0 ? fmt::format(", and {} not sorted", format_count(files, "file")) : "");
   }
   if (const std::string why = report["files_unused"]; !why.empty())

@@ -110,6 +110,7 @@ Json keys_json(const pb::JobView& job) {
           {"version", job.record().version()},
           {"base_version", report.base_version()},
           {"changed", {{"added", report.added_keys()}, {"removed", report.removed_keys()}}},
+          {"changed_exact", !report.changed_at_most()},
           {"unchecked_objects", input.unchecked_objects()},
           {"files_reused", report.files_reused()},
           {"base_unused", report.base_unused()},

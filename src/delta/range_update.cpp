@@ -242,6 +242,7 @@ void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals,
   Totals read = to_totals(base_.metadata().kept());
   Totals kept = read;
   Totals left_out;
+  uint64_t input_left_out = 0;
   uint64_t distinct_keys = base_.metadata().distinct_keys();
   std::optional<RemovalFilter> filter;
   if (removals != nullptr) filter.emplace(*removals, options_.bounds.from);
@@ -251,7 +252,10 @@ void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals,
     const Ordinals place = seeker.ordinals_of(key);
     const uint64_t held = place.end - place.begin;
     uint64_t count = held + added;
-    if (filter && filter->removes(key)) left_out.add(key, std::exchange(count, 0));
+    if (filter && filter->removes(key)) {
+      left_out.add(key, std::exchange(count, 0));
+      input_left_out += added;
+    }
     if (count == held) return;
     const uint64_t stay = unique ? std::min<uint64_t>(count, 1) : count;
     read_prefixes.change(key, place, count);
@@ -294,6 +298,7 @@ void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals,
   if (unique && kept.keys < read.keys) metadata.set_kept_prefix_sum(kept_prefixes.sum());
   read_prefixes.set_edges(options_.bounds, metadata);
   metadata.set_parts(parts.finish(metadata.kept()));
+  metadata.mutable_change()->set_input_left_out(input_left_out);
   *metadata.mutable_change()->mutable_left_out() = to_message(left_out);
   if (filter) *metadata.mutable_change()->mutable_matches() = filter->matches();
 }
@@ -314,13 +319,17 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
   RangeSummary summary(delta.file(), bounds, options_.layout);
   SkippingLcp summary_lcp;
   Totals left_out;
+  uint64_t input_left_out = 0;
   PairMerge merge;
   for (uint64_t step = 0; merge.next(base, added); ++step) {
     if (step % kKeysPerCheck == 0) options_.check();
     const uint64_t held = merge.in_left() ? base.entry().count : 0;
     uint64_t count = held > 0 ? less_dropped(counts.of_next(held), base) : 0;
     if (merge.in_right()) count += added.entry().count;
-    if (filter && filter->removes(merge.key())) left_out.add(merge.key(), std::exchange(count, 0));
+    if (filter && filter->removes(merge.key())) {
+      left_out.add(merge.key(), std::exchange(count, 0));
+      if (merge.in_right()) input_left_out += added.entry().count;
+    }
     summary_lcp.pass(merge.lcp());
     if (count > 0) summary.add<false>({merge.key(), summary_lcp.take(), count});
 
@@ -335,6 +344,7 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
   summary.finish(metadata);
   metadata.mutable_read()->set_digest(read_digest);
   metadata.mutable_kept()->set_digest(kept_digest);
+  metadata.mutable_change()->set_input_left_out(input_left_out);
   *metadata.mutable_change()->mutable_left_out() = to_message(left_out);
   if (filter) *metadata.mutable_change()->mutable_matches() = filter->matches();
 }

@@ -206,6 +206,8 @@ class Checker:
             return
         added, removed = report["changed"]["added"], report["changed"]["removed"]
         least = (Counter(version.keys) - Counter(base.keys)).total()
+        if added > least and report.get("changed_exact"):
+            yield f"{report['changed']} is said to be exact, but only {least} keys are new"
         if added < least or added - removed != len(version.keys) - len(base.keys):
             yield f"{report['changed']} is not the change from {len(base.keys)} keys, with {least} new ones"
 

@@ -75,9 +75,9 @@ function perNode(nodes) {
 }
 
 // Only the input's size is known of what a first night would have sent, so the saving is stated against that.
-function changes({ base_version: base, changed, files_reused: reused, input_bytes: inputBytes, total_bytes: sentBytes }) {
+function changes({ base_version: base, changed, changed_exact: exact, files_reused: reused, input_bytes: inputBytes, total_bytes: sentBytes }) {
   if (!base || !changed) return [];
-  const lines = [`Built on version ${base}: ${plural(changed.added, "key")} added and ${count(changed.removed)} removed.`];
+  const lines = [`Built on version ${base}: ${exact === false ? "at most " : ""}${plural(changed.added, "key")} added and ${count(changed.removed)} removed.`];
   if (reused > 0) lines.push(`${plural(reused, "file")} needed no sorting.`);
   if (sentBytes >= inputBytes) return lines;
   const percent = Math.floor((1000 * (inputBytes - sentBytes)) / inputBytes) / 10;

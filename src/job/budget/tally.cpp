@@ -78,6 +78,7 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   Totals read;
   Totals kept;
   Totals left_out;
+  uint64_t base_left_out = 0;
   uint64_t added_keys = 0;
   uint64_t anew_keys = 0;
   PrefixSum prefixes;
@@ -92,7 +93,11 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
     read += to_totals(metadata.read());
     kept += to_totals(metadata.kept());
     left_out += to_totals(metadata.change().left_out());
+    base_left_out += metadata.change().left_out().keys() - metadata.change().input_left_out();
     added_keys += metadata.change().added_keys();
+    // Outside a merge, a range that was sorted anew does not know which of its keys the base had.
+    if (!base.is_input && base.totals.keys > 0 && !metadata.has_parent() && metadata.kept().keys() > 0)
+      report.set_changed_at_most(true);
     if (!metadata.has_parent())
       anew_keys += metadata.kept().keys() - metadata.change().added_keys() - metadata.change().base_keys();
     if (metadata.distinct_keys() > 0) {
@@ -128,10 +133,10 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   *summary.mutable_totals() = to_message(read);
   summary.set_removed_lines(summary.removed_lines() + left_out.keys);
   summary.set_removed_bytes(summary.removed_bytes() + left_out.bytes);
-  // Outside a merge, a range that was sorted anew does not know which of its keys the base had. In a merge,
-  // all of the base's stay, unless -u has dropped their repeats.
+  // In a merge, the base's other keys all stay, unless -u has dropped their repeats.
   if (base.is_input && kept.keys < read.keys) added_keys = std::min(added_keys + anew_keys, input.keys);
-  const uint64_t most_stayed = base.totals.keys - left_out.keys;
+  const uint64_t most_stayed =
+      base.totals.keys - (base.is_input ? std::min(base_left_out, base.totals.keys) : 0);
   report.set_added_keys(std::max(added_keys, kept.keys - std::min(kept.keys, most_stayed)));
   report.set_removed_keys(base.totals.keys + report.added_keys() - kept.keys);
   *report.mutable_kept() = to_message(kept);

@@ -68,5 +68,27 @@ TEST(Tally, AnAppendRemovesNothing) {
   for (const bool unique : {false, true}) EXPECT_THROW(check_append(current, posts, posts, unique), Error);
 }
 
+TEST(Tally, CountsOnlyTheBasesKeysAsRemoved) {
+  // The base has a and b, and the input c and five x. The job removes b and x.
+  Finished finished = finish_ranges({{{"a", 1}, {"c", 1}}}, {}, 0);
+  pb::SegmentMetadata& range = finished.files.attempts[0].metadata;
+  *range.mutable_input()->mutable_totals() = to_message(totals_of({{"c", 1}, {"x", 5}}));
+  *range.mutable_change()->mutable_left_out() = to_message(totals_of({{"b", 1}, {"x", 5}}));
+  range.mutable_change()->set_input_left_out(5);
+  const pb::Report report =
+      tally(finished.files, finished.winners, {}, {totals_of({{"a", 1}, {"b", 1}}), true}).report;
+  EXPECT_EQ(report.added_keys(), 1);
+  EXPECT_EQ(report.removed_keys(), 1);
+  EXPECT_FALSE(report.changed_at_most());
+}
+
+TEST(Tally, SaysThatASubmitsCountsAreOnlyALimit) {
+  Finished finished = finish_ranges({{{"a", 1}, {"c", 1}}}, {}, 0);
+  const TallyBase base{totals_of({{"a", 1}})};
+  EXPECT_TRUE(tally(finished.files, finished.winners, {}, base).report.changed_at_most());
+  finished.files.attempts[0].metadata.mutable_parent();
+  EXPECT_FALSE(tally(finished.files, finished.winners, {}, base).report.changed_at_most());
+}
+
 }  // namespace
 }  // namespace prefixsort

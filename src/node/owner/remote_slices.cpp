@@ -236,12 +236,14 @@ SliceChannel::Answer RemoteSlices::next() {
     answers_.pop_front();
     answer_bytes_ -= answer.reply.packet().size();
     answered_ms_ = steady_ms();
-    if (answer.reply.has_left_out()) note_removed(answer.reply);
+    if (answer.reply.has_left_out()) note_removed(answer.position, answer.reply);
     return answer;
   }
 }
 
-void RemoteSlices::note_removed(const pb::SliceReply& reply) {
+void RemoteSlices::note_removed(size_t position, const pb::SliceReply& reply) {
+  if (position < slices_.size() - last_openings_.size())  // the last are the base's
+    removed_.set_input_left_out(removed_.input_left_out() + reply.left_out().keys());
   Totals left_out = to_totals(removed_.left_out());
   *removed_.mutable_left_out() = to_message(left_out += to_totals(reply.left_out()));
   pb::Matches& all = *removed_.mutable_matches();

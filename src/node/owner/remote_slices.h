@@ -80,7 +80,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   const pb::SliceRequest& opening_of(size_t position) const;
   void take_failure(size_t position, const Puller::Result& result);
   bool take_piece(size_t position, pb::SliceReply& piece);
-  void note_removed(const pb::SliceReply& reply);
+  void note_removed(size_t position, const pb::SliceReply& reply);
   void stop(const Error& error);
   void close(size_t position);
   void find_funds(int64_t now_ms);
