@@ -43,7 +43,7 @@ A node therefore opens each folder on the way before it says that a mark is abse
 - Each export waits for every running node's answer, where the vote stopped at a majority. A mount that has just begun to hang costs 20 s, one that is known to 2 s, and a store that one node cannot reach up to 30 s.
 - Each node gets two small calls an export, and makes one `stat` or HEAD a part.
 - Three cases demanded a first export's success among machines that differ. They now accept a clear failure there, name the root, and then demand all that they did. The control of a fourth names it too.
-- Nothing detects it if most machines are stale in the same way, unless another sees a copy or no identity is recorded yet.
+- Nothing detects it if most machines are stale in the same way, unless another sees a copy or [a new server](bugs/export-lands-on-old-mount.md#with-an-identity), or no identity is recorded yet.
 
 ## A tester's try
 

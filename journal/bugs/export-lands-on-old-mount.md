@@ -12,5 +12,15 @@ A tester, a model, guessed it from [the same bug in S3](s3-export-lands-in-other
 
 **Cost.** Where at most half of the machines mount the folder, some others get an empty draft on their own disks. If half hang, an export starts about 20 s later. An old mount still wins if as many working machines see it as the new one.
 
-**What is left has no fix.** The vote has given way to [an identity](../output-root-identity.md). If most machines find it, and a few see an empty folder, the few may have the new server or a bare mount point.
-Every call gets the same answer in both, and in the second the export must go on. Only the operator knows, and `output-root set` says it. The marked case `export-lands-on-old-mount` shows it.
+## With an identity
+
+The vote has given way to [an identity](../output-root-identity.md). If most machines found it and one had a new, empty server, the export still went to the old one. That was said to have no fix, since a bare mount point looks empty too. A second model found that the two mostly differ.
+
+**Fix.** A bare mount point lies on the machine's own disk, or on a mount further out. So an export or backup now fails, and asks for `output-root set`, if a machine lacks the identity on a network or FUSE mount that is as deep as the others', or in an S3 store.
+Three kinds of machine do not count: drained ones, as many as `output-root set --node` left out, and those that find one of the root's last four identities, and so have an old server.
+
+**No fix is possible for the rest.** If that machine is silent, it looks like a dead one. If its new storage is a local folder, it answers as a bare mount point does. In either case, one history has a single faulty machine, and the export must succeed; the control of `export-needs-most-machines` is just that. The other has a move, and the export must not. Every answer is the same in both, and only the operator knows.
+
+**Tests.** `connectors/one_machine_sees_new_server` holds. `connectors/export_lands_on_old_mount`, whose new storage is a local folder, is marked.
+
+**Cost.** One machine with a wrong server at the root stops exports and backups until it is mended, drained or left out.

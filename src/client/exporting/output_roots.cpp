@@ -52,6 +52,24 @@ std::string advice(const std::string& root) {
       is_s3_url(root) ? "Check the server and each node's AWS_ENDPOINT_URL" : "Check the mounts", root);
 }
 
+// A bare mount point lies on a machine's own disk, or on a mount further out. A machine that has a server
+// there, which has never been this root, may be the only one that has followed a move.
+void rule_out_new_server(const RootSurvey& survey, const ClusterFile& cluster, const pb::OutputRoot& root) {
+  uint64_t depth = 1;
+  for (const auto& [node, view] : survey.views())
+    depth = std::max(depth, view.has_root() ? view.server_depth() : 0);
+  const auto sees_new = [&](NodeId node, const pb::RootView& view) {
+    return !view.has_root() && view.server_depth() >= depth && !cluster.nodes.at(node).drained;
+  };
+  std::set<std::string> machines;
+  for (const auto& [node, view] : survey.views()) {
+    if (sees_new(node, view)) machines.insert(cluster.nodes.at(node).machine);
+  }
+  if (machines.size() > root.machines_left_out())
+    fail(Fault::kBadInput, "the output root {} is one place on {}, and another server on {}. {}", root.path(),
+         survey.name_nodes(sees_mark), survey.name_nodes(sees_new), advice(root.path()));
+}
+
 // Admits the nodes that may put a new identity, and returns the root's name. Only if no node has the folder
 // may one make it, for a node that lacks the mount would do so on its own disk.
 std::string admit_markers(NodeWork& work, const pb::RootStep& step, NodeId named) {
@@ -92,7 +110,13 @@ NamedRoot give_identity(NodeWork& work, const std::string& path, NodeId named,
   record.mutable_root()->set_identity(step.mark());
   if (named != kNoNode)
     record.mutable_root()->set_machines_left_out(work.machines() - work.admitted_machines());
-  record.set_replaces(find_record(before, root).identity());
+  const pb::OutputRoot replaced = find_record(before, root);
+  record.set_replaces(replaced.identity());
+  constexpr int kMostFormer = 4;
+  auto& former = *record.mutable_root()->mutable_former_identities();
+  if (replaced.identity() != 0) former.Add(replaced.identity());
+  former.MergeFrom(replaced.former_identities());
+  former.Truncate(std::min(former.size(), kMostFormer));
   const pb::OutputRoot recorded = find_record(client.ask<pb::OutputRootList>(request), root);
   if (recorded.identity() == step.mark()) return {recorded, survey.nodes(sees_mark)};
   change_mark(work, step, pb::RootStep::REMOVE_MARK);
@@ -135,6 +159,7 @@ pb::Request rule_out_copies(NodeWork& work, const pb::OutputRoot& root, const st
   if (!survey.has_enough())
     fail(Fault::kFailed, "{} machines must see the output root {}. {}. {}", least, root.path(),
          survey.describe(), advice(root.path()));
+  rule_out_new_server(survey, work.client().cluster(), root);
   return request_to(pb::RootStep::REMOVE_MARK, step);
 }
 

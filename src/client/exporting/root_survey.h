@@ -16,6 +16,7 @@ class RootSurvey {
   bool has_enough() const { return has_enough_; }
   // As a node that passed names it, or else any node. Throws a node's error if none could look.
   std::string root() const;
+  const std::map<NodeId, pb::RootView>& views() const { return views_; }
   std::vector<std::string> nodes(const Filter& filter) const;
   // For a message: the first few of those.
   std::string name_nodes(const Filter& filter) const;

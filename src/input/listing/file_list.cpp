@@ -89,8 +89,8 @@ ListedFile listed_file(std::string path, const struct stat& status) {
           .device = status.st_dev};
 }
 
-uint64_t mount_depth(const ListedFile& folder) {
-  const DiskCall call(Storage::kInput);
+uint64_t mount_depth(const ListedFile& folder, Storage storage) {
+  const DiskCall call(storage);
   std::string path = folder.path;
   auto depth = static_cast<uint64_t>(std::ranges::count(path, '/'));
   for (struct stat status{}; depth > 1; --depth) {

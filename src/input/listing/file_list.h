@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_call.h"
 #include "base/file.h"
 
 namespace prefixsort {
@@ -33,7 +34,7 @@ struct ListedFile {
 ListedFile listed_file(std::string path, const struct stat& status);
 
 // How many slashes the path of the outermost folder has that is around this one, and on its device.
-uint64_t mount_depth(const ListedFile& folder);
+uint64_t mount_depth(const ListedFile& folder, Storage storage = Storage::kInput);
 
 // A list that only grows, and moves to a nameless file once it is long. Reading is thread-safe.
 class FileList {

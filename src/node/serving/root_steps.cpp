@@ -1,5 +1,6 @@
 #include "node/serving/root_steps.h"
 
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,8 @@
 #include "base/error.h"
 #include "export/marks.h"
 #include "export/shared_draft.h"
+#include "input/file_status.h"
+#include "input/listing/file_list.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -30,6 +33,20 @@ void sync_up_to_root(const std::string& folder, const std::string& root, bool is
   if (is_new_root && ::access(top.parent_path().c_str(), R_OK | W_OK) == 0) sync_folder(top.parent_path());
 }
 
+bool is_on_server(const std::string& path) {
+  struct statfs system{};
+  return ::statfs(path.c_str(), &system) == 0 && may_be_networked(system.f_type);
+}
+
+// 0 if it is absent, or on this machine's own disk.
+uint64_t server_depth(const std::string& root) {
+  if (is_s3_url(root)) return 1;
+  struct stat status{};
+  if (const DiskCall call(Storage::kOutput); !is_on_server(root) || ::stat(root.c_str(), &status) != 0)
+    return 0;
+  return mount_depth(listed_file(root, status), Storage::kOutput);
+}
+
 }  // namespace
 
 pb::RootView run_root_step(const Roots& roots, const pb::RootStep& step) {
@@ -40,6 +57,11 @@ pb::RootView run_root_step(const Roots& roots, const pb::RootStep& step) {
   const auto recorded = std::ranges::find(step.recorded().roots(), view.root(), &pb::OutputRoot::path);
   const bool is_recorded = recorded != step.recorded().roots().end();
   view.set_has_root(is_recorded ? has_mark(view.root(), recorded->identity()) : has_folder(view.root()));
+  if (is_recorded && step.action() == pb::RootStep::FIND_MARK && step.mark() != 0) {
+    const auto is_there = [&](uint64_t identity) { return has_mark(view.root(), identity); };
+    if (view.has_root() || std::ranges::none_of(recorded->former_identities(), is_there))
+      view.set_server_depth(server_depth(view.root()));
+  }
   if (is_recorded && !view.has_root()) return view;
 
   if (step.action() == pb::RootStep::PUT_MARK) {
