@@ -3,6 +3,7 @@
 // NAME.upload, has the upload's id and then its parts' ETags, one a line.
 #include <fmt/ranges.h>
 
+#include <atomic>
 #include <sstream>
 #include <utility>
 
@@ -56,9 +57,7 @@ class S3Draft final : public SharedDraft {
     Crew().share(names.size(), kRequestsAtOnce, [&](size_t at) {
       if (!names[at].ends_with(kUploadSuffix)) return;
       names[at].resize(names[at].size() - kUploadSuffix.size());
-      // Servers drop an upload that has been open for days.
-      const S3Upload upload = noted_upload(names[at]);
-      if (!upload.is_open() && !find_object(upload.url)) names[at].clear();
+      if (is_lost(names[at])) names[at].clear();
     });
     return {names.begin(), names.end()};
   }
@@ -96,7 +95,13 @@ class S3Draft final : public SharedDraft {
     draft->id_ = *id;
     if (!find_object(draft->note(kFilesNote))) return std::nullopt;
     std::vector<std::string> files = draft->read_lines(kFilesNote);
-    return EarlierTry{std::move(draft), std::move(files)};
+    std::atomic<bool> has_lost_one = false;
+    Crew().share(files.size(), kRequestsAtOnce, [&](size_t at) {
+      if (draft->is_lost(files[at])) has_lost_one = true;
+    });
+    if (!has_lost_one) return EarlierTry{std::move(draft), std::move(files)};
+    draft->give_up(files);
+    return std::nullopt;
   }
 
   void clear() const override {
@@ -123,12 +128,38 @@ class S3Draft final : public SharedDraft {
     if (!vacant && !is_ours()) refuse_occupied(target_.text());
   }
 
+  // Servers drop an upload that has been open for days.
+  bool is_lost(const std::string& name) const {
+    const S3Upload upload = noted_upload(name);
+    return !upload.is_open() && !find_object(upload.url);
+  }
+
+  // Frees the target, unless one of the files has appeared. Their uploads go first, so no paused node can
+  // complete one later.
+  void give_up(const std::vector<std::string>& names) const {
+    Crew().share(names.size(), kRequestsAtOnce, [&](size_t at) { noted_upload(names[at]).abort(); });
+    if (!withdraw_id())
+      fail(Fault::kBadInput,
+           "{} has part of an earlier try, and the server has dropped the rest; remove it with its file {}, "
+           "or "
+           "export to another",
+           target_.text(), kIdFile);
+  }
+
+  // If it is all that the target has.
+  bool withdraw_id() const {
+    const S3Url id = target_ + kIdFile;
+    std::vector<S3Url> objects = list_all(target_);
+    std::erase(objects, target_);  // which only marks the folder
+    if (objects != std::vector{id} || !is_ours()) return false;
+    delete_object(id);
+    return true;
+  }
+
   // The notes are gone if another node has finished this export. If the target has been deleted since, and
   // this node has put the id back, that would refuse all other exports.
   void withdraw_late_id(const std::string& name) const {
-    const S3Url id = target_ + kIdFile;
-    if (find_object(note(name) + kUploadSuffix) || list_all(target_) != std::vector{id} || !is_ours()) return;
-    delete_object(id);
+    if (find_object(note(name) + kUploadSuffix) || !withdraw_id()) return;
     fail(Fault::kFailed, "the drafts of {} were removed, as when another node has finished it",
          target_.text());
   }

@@ -1,5 +1,7 @@
 #include "client/exporting/shared_export.h"
 
+#include <fmt/ranges.h>
+
 #include "base/checksum.h"
 #include "client/exporting/output_roots.h"
 #include "client/status.h"
@@ -22,10 +24,12 @@ uint64_t id_of(const pb::TableSummary& table, const pb::ExportStep& step,
 }
 
 // A view has no version to name, so its id also tells the tries of one command: see export/shared_draft.h.
-uint64_t with_command(uint64_t id, const pb::TableSummary& view, const ExportOptions& options) {
+// The root's identity stands for the cluster.
+uint64_t with_command(uint64_t id, TableSet& view, const ExportOptions& options, const pb::OutputRoot& root) {
   const std::string command =
-      fmt::format("{} {} {}", view.name(), static_cast<int>(options.format), options.parts.value_or(0));
-  return checksum(command, view.takedowns()) << 32U | id >> 32U;
+      fmt::format("{} {} {} {} {}", view.summary().name(), fmt::join(view.head().tables(), ","),
+                  static_cast<int>(options.format), options.parts.value_or(0), root.identity());
+  return checksum(command, view.summary().takedowns()) << 32U | id >> 32U;
 }
 
 pb::TableView describe_table(const OpenTable& table, const Slices& slices) {
@@ -68,14 +72,15 @@ Exported write_and_publish(TableSet& tables, const ExportOptions& options,
   common.mutable_export_step()->set_format(static_cast<uint32_t>(options.format));
   common.mutable_export_step()->set_parts(parts.size());
   const uint64_t id = id_of(tables.summary(), common.export_step(), parts);
-  common.mutable_export_step()->set_id(tables.is_view() ? with_command(id, tables.summary(), options) : id);
   NodeWork work(tables.head().client(), slots_per_node);
-  *common.mutable_export_step()->mutable_root() = admit_by_identity(work, options.dir);
+  const pb::OutputRoot root = admit_by_identity(work, options.dir);
+  *common.mutable_export_step()->mutable_root() = root;
+  common.mutable_export_step()->set_id(tables.is_view() ? with_command(id, tables, options, root) : id);
 
   pb::Request begin = common;
   begin.mutable_export_step()->mutable_begin();
   const Ids kept = to_ids(parse<pb::IdSet>(work.run_one(begin)));
-  rule_out_copies(work, common.export_step().root(), options.dir);
+  rule_out_copies(work, root, options.dir);
   std::map<uint64_t, NodeId> left;
   for (uint64_t number = 0; number < parts.size(); ++number) {
     if (!std::ranges::binary_search(kept, number))
