@@ -74,7 +74,7 @@ class JoinedMembers final : public Source {
     constexpr size_t kLeastLaterBytes = 20;
     if (at_start_ || size >= kLeastLaterBytes) refuse_binary_format(unread_, name_);
     if (at_start_) refuse_web_page(unread_, name_);
-    at_start_ = at_start_ && size == 0;
+    at_start_ = at_start_ && is_all_blank(head_);
   }
 
   std::unique_ptr<Decoder> decoder_;

@@ -15,6 +15,8 @@
 namespace prefixsort {
 namespace {
 
+constexpr size_t kMostHeadBytes = 128 << 10;
+
 using std::string_view_literals::operator""sv;
 
 constexpr std::string_view kNul = "\0"sv;
@@ -222,14 +224,15 @@ bool is_http_reply(std::string_view head) {
 }  // namespace
 
 std::string read_head(const std::function<std::string(size_t offset, size_t size)>& read) {
-  constexpr size_t kMostBytes = 128 << 10;
   std::string head;
-  for (size_t size = kHeadBytes; size <= kMostBytes; size *= 2) {
+  for (size_t size = kHeadBytes; size <= kMostHeadBytes; size *= 2) {
     head += read(head.size(), size - head.size());
     if (head.size() < size || trimmed(head).size() >= kHeadBytes / 2) break;
   }
   return head;
 }
+
+bool is_all_blank(std::string_view head) { return head.size() < kMostHeadBytes && trimmed(head).empty(); }
 
 bool is_text(std::string_view bytes) {
   return std::ranges::none_of(bytes, [](char byte) { return is_control(static_cast<uint8_t>(byte)); });

@@ -15,6 +15,9 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 // `read` gives fewer bytes than it is asked for only at the end.
 std::string read_head(const std::function<std::string(size_t offset, size_t size)>& read);
 
+// Whether such a head has all that there was to read, and nothing but white space.
+bool is_all_blank(std::string_view head);
+
 // Archives, compressed data, UTF-16 and UTF-32.
 void refuse_binary_format(std::string_view head, std::string_view name);
 
