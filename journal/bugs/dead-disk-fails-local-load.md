@@ -6,7 +6,7 @@ Found by a tester, a model, that checked a record of clients against the promise
 
 **Cause, by reading.** `client/upload.cpp` takes a disk's error from a loading node as final.
 
-**Fix.** If the leader knows that this node's disk has failed, the load waits for `--patience`, and calls again once the node has a disk. A full disk still fails it at once, and so does one whose death the leader has not yet heard of.
+**Fix.** If the leader knows that this node's disk has failed, the load waits for `--patience`, and calls again once the node has a disk. [A later fix](dying-disk-fails-local-load.md) covers one whose death the leader has not yet heard of.
 
 **Test.** The case `dead-disk-fails-local-load`.
 

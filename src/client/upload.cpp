@@ -335,13 +335,22 @@ void Upload::call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply&
   std::map<NodeId, int64_t> broken_ms;  // of the calls that are not open
   std::map<NodeId, uint8_t> breaks;
   std::map<NodeId, int64_t> disk_failed_ms;
+  // A disk may only be full, or else the leader will soon hear that it has failed.
+  constexpr int64_t kNoticeMs = 8'000;
+  std::map<NodeId, Error> unconfirmed;
   for (const NodeId node : nodes) broken_ms[node] = 0;
   while (!requests.empty()) {
     std::erase_if(disk_failed_ms, [&](const auto& entry) {
       const NodeId node = entry.first;
       if (stalls.heard_ms(node) <= broken_ms.at(node)) return false;
-      if (!has_failed_disk(client_, node)) return true;
-      if (steady_ms() - entry.second >= patience_ms_) {
+      const bool has_failed = has_failed_disk(client_, node);
+      if (has_failed && unconfirmed.erase(node) > 0) waiting_(client_.node_name(node));
+      if (unconfirmed.contains(node)) {
+        if (steady_ms() - entry.second >= std::min(kNoticeMs, patience_ms_))
+          throw Error(unconfirmed.at(node));
+      } else if (!has_failed) {
+        return true;
+      } else if (steady_ms() - entry.second >= patience_ms_) {
         fail(Fault::kFailed,
              "gave up after {}: the disk of {} has failed or is not mounted; mend it, or name the nodes that "
              "hold input with --nodes",
@@ -362,9 +371,9 @@ void Upload::call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply&
     if (!finished) continue;
     const auto node = static_cast<NodeId>(finished->tag);
     if (const std::optional<Error>& error = finished->reply.error) {
-      if (error->fault() == Fault::kDisk && has_failed_disk(client_, node)) {
+      if (error->fault() == Fault::kDisk) {
         disk_failed_ms[node] = steady_ms();
-        waiting_(client_.node_name(node));
+        unconfirmed.insert_or_assign(node, *error);
       } else if (error->fault() != Fault::kUnreachable) {
         throw Error(*error);
       }
