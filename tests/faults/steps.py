@@ -110,10 +110,12 @@ class Steps:
         events = self.about[submit["job"]]
         decided = [event for event in events if verdict_of(event) == "committed"]
         report = next((e["json"] for e in decided if e["kind"] in ("submit", "report") and "json" in e), None)
+        # If its client was killed, only a later status tells its version, and so its place among the others.
+        told = report or next((e["json"] for e in decided if e["kind"] == "status" and "json" in e), {})
 
         def outcomes(table: Table) -> Iterator[Table]:
             lineage = (*(table.lineage() if is_merge(submit) else ()), submit["job"])
-            numbers = table.next_numbers() & {report["version"]} if report else table.next_numbers()
+            numbers = table.next_numbers() & {told["version"]} if "version" in told else table.next_numbers()
             # Where several bases are possible, the report tells which.
             if not numbers or (report and is_merge(submit) and report["keys"] != len(self.keys(lineage))):
                 return
