@@ -5,6 +5,7 @@ yet, so the job must commit every old key once, or fail and name that file. The 
 import os
 import threading
 import time
+from pathlib import Path
 
 from cases.rig.basics import ROOT, until
 from cases.rig.disks import Mount
@@ -19,7 +20,7 @@ def crawl(path):
             time.sleep(0.0002)
 
 
-def show(control):
+def show(control, must_commit=False):
     store = f"{ROOT}/data/store"
     for node in range(4):
         write(f"{store}/n{node}/old", [url_text(str(node), 1000)])
@@ -29,12 +30,13 @@ def show(control):
     until(lambda: not c.is_up(late), "the node to be down")
     job = c.detach("submit", "t", "--local", f"{folder}/{{node}}/*")
     until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first lists")
-    threading.Thread(target=crawl, args=[new := f"{store}/n0/new"], daemon=True).start()
+    grow = Path.touch if control and must_commit else crawl
+    threading.Thread(target=grow, args=[new := Path(store, "n0/new")], daemon=True).start()
     until(lambda: os.path.exists(new), "the new file")
     c.start_all()
     status, _ = c.follow(job, 40)
     if status.get("state") != "committed":
         error = str(status.get("error"))
-        return "n0/new changed" not in error, f"{status.get('state')}: {error}"
+        return must_commit or "n0/new changed" not in error, f"{status.get('state')}: {error}"
     count = sum(key != b"next night" for key in c.keys("t"))
     return count != 4000, f"committed {count} old keys"

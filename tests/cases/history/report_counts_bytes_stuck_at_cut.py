@@ -15,7 +15,7 @@ def said_by(report):
     return report["total_bytes"] - report["etcd_bytes"]
 
 
-def show(control):
+def show(control, cancels=False):
     c = MachineCluster(4)
     wire = BridgeWire()
     path = c.write("keys", url_keys("48M", 1))
@@ -43,7 +43,7 @@ def show(control):
     for other in [] if control else others:
         c.rule(one, f"ip saddr {c.host(other)} drop")
         c.rule(other, f"ip saddr {c.host(one)} drop")
-    c.must("job", "wait", job)
+    c.must("job", "cancel" if cancels else "wait", job)
     first = c.report(job)
     time.sleep(1)
     carried, at_end = wire.left() - before, between_followers()

@@ -1,0 +1,12 @@
+# A file that grows while a `--local` job waits fails it
+
+The price of [one stored list](../one-stored-list.md), as its author, a model, noted. **It is open, and no fix is possible.**
+
+**How it shows.** A job waits for n3. Meanwhile a crawler begins a file on n0, and keeps writing. When n3 returns, the job fails and names that file. Release 0.7.0 committed without it.
+
+**Cause.** The input is fixed only once all nodes have listed, and a listed file must be still.
+
+**Proof.** In one history, the file is new, and the job could leave it for the next night. In the other, it was n3's input when the job began, and was moved to n0 with its crawler while n3's node was down. n3 has never listed it, and a copy between machines has a new inode and new times, so every node sees the same in both.
+Leaving it out loses keys in the second, as 0.7.0 did in `file-moved-from-down-node-is-lost`. Reading a part of it would commit a file that is incomplete. So the job refuses.
+
+**Tests.** `connectors/growing_file_fails_waiting_local_job` is marked. `new_file_fails_waiting_local_job` demands the right table or the file's name.
