@@ -111,7 +111,8 @@ class Steps:
         decided = [event for event in events if verdict_of(event) == "committed"]
         report = next((e["json"] for e in decided if e["kind"] in ("submit", "report") and "json" in e), None)
         # If its client was killed, only a later status tells its version, and so its place among the others.
-        told = report or next((e["json"] for e in decided if e["kind"] == "status" and "json" in e), {})
+        statuses = (e["json"] for e in decided if e["kind"] == "status" and "json" in e)
+        told: Event = report or next(statuses, None) or {}
 
         def outcomes(table: Table) -> Iterator[Table]:
             lineage = (*(table.lineage() if is_merge(submit) else ()), submit["job"])

@@ -30,8 +30,11 @@ def show(control, must_commit=False):
     until(lambda: not c.is_up(late), "the node to be down")
     job = c.detach("submit", "t", "--local", f"{folder}/{{node}}/*")
     until(lambda: c.json("job", "status", job, "--json")["done"] == 3, "the first lists")
-    grow = Path.touch if control and must_commit else crawl
-    threading.Thread(target=grow, args=[new := Path(store, "n0/new")], daemon=True).start()
+    new = Path(store, "n0/new")
+    if control and must_commit:
+        new.touch()
+    else:
+        threading.Thread(target=crawl, args=[new], daemon=True).start()
     until(lambda: os.path.exists(new), "the new file")
     c.start_all()
     status, _ = c.follow(job, 40)
