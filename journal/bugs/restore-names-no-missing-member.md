@@ -6,8 +6,8 @@
 
 **Fix.** While etcd has no quorum, a node that asks it also calls the members' nodes, and names those that do not answer.
 
-**Left.** `cluster status` still shows a member that waits as down.
+`cluster status` also asks the beacons, and notes each member that runs and waits. Its `state` stays `down`, which scripts rely on, and `waiting` is new.
 
-**Test.** The case `restore-names-no-missing-member`.
+**Tests.** The cases `restore-names-no-missing-member` and `stranger-passes-for-waiting-member`.
 
 **Cost.** A small call to each member's node for each failed look at etcd. Nothing waits for it.

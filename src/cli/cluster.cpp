@@ -111,7 +111,8 @@ void print_survey(const Json& survey, bool is_explained) {
   fmt::print(kRow, "NAME", "MACHINE", "ADDRESS", "STATE", "PID", "STORED", "NOTES");
   for (const Json& node : survey["nodes"])
     print(node["name"], node, format_size(node["stored_bytes"]), notes_on(node, survey["leader"]));
-  for (const Json& member : survey["etcd"]) print("etcd", member, "-", "");
+  for (const Json& member : survey["etcd"])
+    print("etcd", member, "-", member["waiting"] ? "runs, and waits for the other members" : "");
   for (const Json& node : survey["nodes"])
     if (!node["later_records"].is_null())
       tell(

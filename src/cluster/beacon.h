@@ -12,10 +12,11 @@ namespace prefixsort {
 enum class EtcdDisk : char { kEmpty = 'E', kCopy = 'C', kOwn = 'O' };
 
 // An etcd member that may not vote runs no etcd, so it cannot say through etcd that it is there. It
-// shows a beacon instead: a port that answers every connection with one byte, the state of its disk.
+// shows a beacon instead: a port that signs each visitor's challenge, its machine and the state of its disk
+// with the cluster's tokens. Without one of those, a visitor can neither read that nor pass for it.
 class Beacon {
  public:
-  Beacon(const std::string& address, EtcdDisk disk);
+  Beacon(const ClusterFile& cluster, size_t member, EtcdDisk disk);
   ~Beacon();
 
  private:

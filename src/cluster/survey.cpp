@@ -5,6 +5,7 @@
 #include "catalog/etcd/etcd_client.h"
 #include "catalog/founding.h"
 #include "client/status.h"
+#include "cluster/beacon.h"
 #include "cluster/call_nodes.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/local_files.h"
@@ -107,6 +108,8 @@ Json survey_cluster(const ClusterFile& cluster) {
     members.push_back(
         std::async(std::launch::async, [&, member] { return describe_member(cluster, access, member); }));
 
+  auto beacons = std::async(std::launch::async, [&] { return count_beacons(cluster).members; });
+
   ClusterClient client(cluster);
   auto asked_keepers = std::async(std::launch::async, [&] {
     return ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()});
@@ -130,7 +133,11 @@ Json survey_cluster(const ClusterFile& cluster) {
     if (status && node < status->nodes_size()) seen = status->nodes(node);
     survey["nodes"].push_back(describe_node(cluster, node, seen, keepers));
   }
-  for (std::future<Json>& member : members) survey["etcd"].push_back(member.get());
+  const std::set<size_t> waiting = beacons.get();
+  for (size_t member = 0; member < members.size(); ++member) {
+    Json& row = survey["etcd"].emplace_back(members[member].get());
+    row["waiting"] = row["state"] == "down" && waiting.contains(member);
+  }
   return survey;
 }
 

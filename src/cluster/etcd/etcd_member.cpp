@@ -127,7 +127,7 @@ class EtcdMember::Supervisor {
     }
     log("etcd_waiting", "{} is {}, so this member waits for a quorum of the others, or for all of them",
         config().dir.string(), disk == EtcdDisk::kCopy ? "a copy" : "empty");
-    beacon_.emplace(config().beacon_address, disk);
+    beacon_.emplace(cluster_, index_, disk);
     const int64_t start_ms = steady_ms();
     do {
       const Beacons beacons = count_beacons(cluster_);
