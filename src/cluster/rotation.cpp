@@ -159,7 +159,7 @@ Edited begin_rotation(const Path& cluster_path, const std::optional<Path>& autho
   require_no_refusal(edit_cluster(cluster_path, [&](const ClusterFile& cluster, Secrets& secrets) {
     if (stage_of(secrets) == Stage::kOpen)
       fail(Fault::kFailed, "the last rotation is still open: run `prefixsort cluster rotate --finish` first");
-    check_authority_key(secrets, find_authority_key(cluster, authority_key));
+    check_hosts_are_named(cluster, secrets, find_authority_key(cluster, authority_key));
     for (const std::string& name : token_names(secrets)) announce(secrets, name);
     note_offered(cluster, last_announced(secrets, kTokenName));
     announced = secrets;

@@ -112,6 +112,14 @@ Authority load_authority(const Secrets& secrets, const Path& key_file) {
           })};
 }
 
+bool is_signed_by(const std::string& text, const Authority& authority) {
+  const Buffer buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  const Certificate certificate(PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr));
+  const bool is_signed = certificate && X509_verify(certificate.get(), authority.key.get()) == 1;
+  ERR_clear_error();
+  return is_signed;
+}
+
 // Names differ, or a certificate of one authority that another has signed would pass for self-signed.
 Authority create_authority() { return {"prefixsort authority " + random_hex(4), create_key()}; }
 
@@ -235,8 +243,19 @@ Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& g
   return path;
 }
 
-void check_authority_key(const Secrets& secrets, const Path& authority_key) {
-  load_authority(secrets, authority_key);
+void check_hosts_are_named(const ClusterFile& cluster, const Secrets& secrets, const Path& authority_key) {
+  const std::string& text = text_of(secrets, kCertificateName);
+  if (!is_signed_by(text, load_authority(secrets, authority_key)))
+    fail(Fault::kFailed,
+         "the hosts' certificate was not issued with {}, so nothing has changed: someone with the token may "
+         "have replaced it. Check the nodes in {}, and run `prefixsort cluster sync --authority-key FILE`",
+         authority_key.string(), cluster.path.string());
+  if (const auto unnamed = unnamed_hosts(text, named_addresses(cluster)); !unnamed.empty())
+    fail(Fault::kFailed,
+         "{} would get the new secrets, but was put into the cluster file without the authority's key, so "
+         "nothing has changed. If that host is not yours, give its node another address in {}. Either way, "
+         "run `prefixsort cluster sync`, and then this again",
+         unnamed[0], cluster.path.string());
 }
 
 void issue_certificate(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key) {
@@ -247,7 +266,9 @@ void issue_certificate(const ClusterFile& cluster, Secrets& secrets, const Path&
 
 bool can_mend_certificate(const ClusterFile& cluster, const Secrets& secrets,
                           const std::optional<Path>& authority_key) {
-  return !unnamed_hosts(text_of(secrets, kCertificateName), named_addresses(cluster)).empty() &&
+  const std::string& text = text_of(secrets, kCertificateName);
+  if (authority_key && !is_signed_by(text, load_authority(secrets, *authority_key))) return true;
+  return !unnamed_hosts(text, named_addresses(cluster)).empty() &&
          (authority_key || exists(authority_key_path(cluster, {})));
 }
 

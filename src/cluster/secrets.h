@@ -11,7 +11,8 @@ std::string create_token(const std::string& identity);
 
 // Where the authority's key is. Throws if it is not here.
 Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& given);
-void check_authority_key(const Secrets& secrets, const Path& authority_key);
+// Throws unless the holder of that key has named every host. Whoever has only a token can add a node, too.
+void check_hosts_are_named(const ClusterFile& cluster, const Secrets& secrets, const Path& authority_key);
 // Issues the certificate again, for the hosts that the cluster has now.
 void issue_certificate(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key);
 // Whether the certificate lacks a host of the cluster, and there is a key to issue it with.
