@@ -6,8 +6,12 @@ Found by a tester (a model).
 
 **Cause.** The catalogue keeps its old keepers until the new ones are filled.
 
-**Fix.** The drain fails at once, and names the node to start or replace. `add` still takes a node that is down if no other saves the rack.
+**Fix.** The drain fails at once, and names the node to start or replace.
+
+`add` itself takes a node that is down only if it may be a host that has yet to start, since several may be added before any is started. It must then be among the last in the file, with none after it that runs, and the leader must never have heard from it.
+
+**Left.** The newest host passes for such a one if it died before the last election.
 
 **Test.** `tests/cases/membership/add_makes_dead_node_keeper.py`.
 
-**Cost.** None.
+**Cost.** Such an `add` asks the leader, for up to 2 s, and may leave a rack that it warns of.

@@ -203,6 +203,19 @@ void top_up_among(ClusterFile& cluster, const pb::StatusReply& status) {
   cluster.keepers = running.keepers;
 }
 
+// Several hosts may be added before any is started. Those are the last in the file, and no leader has heard
+// from them. The result has them as up.
+pb::StatusReply with_hosts_yet_to_start(const ClusterFile& cluster, pb::StatusReply status, NodeId coming) {
+  constexpr int64_t kLeaderMs = 2000;
+  ClusterClient client(ClusterFile::load(cluster.path));
+  const pb::StatusReply by_leader = try_status(client, kLeaderMs).value_or(pb::StatusReply());
+  for (int node = static_cast<int>(coming) - 1; node >= 0 && !status.nodes(node).up(); --node) {
+    if (node < by_leader.nodes_size() && by_leader.nodes(node).pid() != 0) break;
+    status.mutable_nodes(node)->set_up(true);
+  }
+  return status;
+}
+
 }  // namespace
 
 void spread_keepers(ClusterFile& cluster) {
@@ -222,8 +235,12 @@ void top_up_keepers_with(ClusterFile& cluster, NodeId coming) {
   if (!std::ranges::all_of(among_all.keepers, needs_no_probe)) {
     pb::StatusReply status = probe_during_change(cluster);
     status.mutable_nodes(static_cast<int>(coming))->set_up(true);
-    top_up_among(cluster, status);
-    if (!fatal_rack(cluster, cluster.keepers) || fatal_rack(cluster, among_all.keepers)) return;
+    ClusterFile among_running = cluster;
+    top_up_among(among_running, status);
+    among_all = cluster;
+    top_up_among(among_all, with_hosts_yet_to_start(cluster, status, coming));
+    if (!fatal_rack(cluster, among_running.keepers) || fatal_rack(cluster, among_all.keepers))
+      among_all = among_running;
   }
   cluster.keepers = among_all.keepers;
 }
