@@ -109,9 +109,16 @@ These options were weighed by argument, not built:
 |---|---|
 | Majorities that share two keepers | Three machines could revoke nothing with one down |
 | A keeper counts once it has had a lease | A rebuilt keeper and a stale one give each other one |
-| A node refuses a bundle that does not descend from its own | It leaves two camps that only an operator can join, and a node can be further behind than the list of ancestors goes |
+| A node refuses a bundle that does not descend from its own | It leaves two camps that only an operator can join, and a node can be further behind than the list of ancestors goes. It was [built later](bugs/abandoned-secrets-undo-revocation.md), beside the quorum |
 
 A plain majority still does for a cluster that has no catalogue yet, and for nodes that wait at new addresses, since those do not serve it.
+
+## The simulation
+
+`src/cluster/config_simulation_test.cpp` runs the real commands against the real nodes' side, for three to six hosts in one process. A seed picks cuts, restarts, empty and old disks, lost calls and answers, commands that die in any round,
+rivals that run between two rounds, and `recover`. Each run ends with a rollback of all, after which one host returns from the abandoned history. No confirmed change may be missing from a later one, or after all have healed.
+
+A model of the protocol would have been quicker and exactly repeatable, but would have been a second copy of `edit.cpp`. Here threads decide the order of calls within a round. What keepers say of the catalogue is modelled, and keepers are not moved, which only cases cover.
 
 ## What is left
 

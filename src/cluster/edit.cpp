@@ -41,8 +41,6 @@ constexpr int64_t kPushMs = 5000;
 constexpr int64_t kLeaderMs = 10'000;
 constexpr int64_t kRivalryMs = 60'000;
 constexpr int64_t kRetryMs = 200;
-// Keepers that were given up may have revisions that the rest never saw.
-constexpr uint64_t kRevisionsInGap = 1000;
 
 const pb::ConfigBundle& last_accepted(const pb::ConfigExchange& answer) {
   return answer.claim().has_accepted() ? answer.claim().accepted() : answer.bundle();
@@ -114,6 +112,7 @@ bool majorities_overlap(const std::vector<NodeId>& some, const std::vector<NodeI
 struct Leeway {
   NodeSet lost{};
   bool has_leader = false;  // as seen before the keepers are asked
+  bool vouches = false;     // for this folder's created tokens, if the nodes have put them in doubt
 };
 
 // The keepers' answers, and the file by which they were reached.
@@ -191,6 +190,17 @@ void ask_joint_keepers(Pulled& pulled, std::set<NodeId> asked) {
   ask_joint_keepers(pulled, std::move(asked));
 }
 
+void refuse_two_histories(const Pulled& pulled) {
+  std::array<std::vector<std::string>, 2> names;
+  for (const auto& [node, answer] : pulled.of)
+    names[are_of_two_histories(*pulled.newest(), answer.bundle()) ? 1 : 0].push_back(
+        pulled.route.nodes.at(node).name);
+  if (!names[1].empty())
+    fail(Fault::kFailed, "{}",
+         describe_two_histories(fmt::format("{}", fmt::join(names[0], ",")),
+                                fmt::format("{}", fmt::join(names[1], ","))));
+}
+
 // Nodes that have been started on an edit which moves them wait at their new addresses.
 Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
   Pulled pulled{exchange(agreed, agreed.keepers, {}, kPullMs), agreed};
@@ -209,6 +219,7 @@ Pulled ask_for_bundles(const ClusterFile& agreed, const ClusterFile& edited) {
   if (pulled.of.empty() && agreed.nodes.size() > agreed.keepers.size())
     pulled = {exchange(agreed, all_nodes(agreed), {}, kPullMs), agreed};
   ask_joint_keepers(pulled, {agreed.keepers.begin(), agreed.keepers.end()});
+  refuse_two_histories(pulled);
   return pulled;
 }
 
@@ -230,9 +241,19 @@ Pulled ask_quorum(const ClusterFile& cluster, Leeway leeway = {}) {
        pulled.errors.empty() ? advise_on_absent(pulled, cluster) : pulled.errors[0]);
 }
 
+// Whether nodes have made `bundle` from `own` by dropping its created tokens: see agreed_config.cpp.
+bool doubts_tokens_of(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own) {
+  return outranks(own, bundle) && descends_from(bundle, own) && bundle.checksum() != own.checksum();
+}
+
 // Makes the cluster's bundle this folder's, unless the folder's is ahead of it.
 void adopt(ConfigFolder& folder, const pb::ConfigBundle& newest) {
   const pb::ConfigBundle& own = folder.bundle();
+  if (outranks(own, newest) && lacks_confirmed_change(own, newest))
+    fail(Fault::kFailed,
+         "{} has changes that the cluster has gone on without, as after it went back in time: copy a host's "
+         "folder here, and repeat those changes, above all revocations",
+         folder.cluster().path.parent_path().string());
   if (own.checksum() == newest.checksum()) {
     if (const std::optional<Path> secret = folder.find_edited_secret())
       fail(Fault::kFailed,
@@ -388,7 +409,9 @@ Pulled pull(const Path& path, const Leeway& leeway = {}) {
            pulled.errors[0]);
     {
       ConfigFolder folder(path);
-      if (const pb::ConfigBundle* newest = pulled.newest()) adopt(folder, *newest);
+      const pb::ConfigBundle* newest = pulled.newest();
+      if (newest != nullptr && !(leeway.vouches && doubts_tokens_of(*newest, folder.bundle())))
+        adopt(folder, *newest);
       refuse_unsent_edit(folder);
       if (unedited(folder).keepers != own.last.keepers) continue;
       pulled.joint.insert(confirmed_keepers(folder.bundle(), folder.cluster()));
@@ -436,7 +459,7 @@ struct Terms {
 // Steps 1 to 4. Returns the bundle on which the keepers have agreed.
 pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, const Terms& terms) {
   std::vector<pb::ConfigBundle> offered;
-  Leeway leeway{terms.lost};
+  Leeway leeway{.lost = terms.lost, .vouches = terms.sends_edit};
   const int64_t deadline_ms = steady_ms() + kRivalryMs;
   for (; steady_ms() < deadline_ms; pause_for_rivals()) {
     const Pulled pulled = pull(path, leeway);
@@ -599,9 +622,19 @@ Edited edit_secrets(const ClusterFile& cluster, const std::function<void(Secrets
     folder.install(
         next.emplace(with_secrets(cluster, folder.bundle(), folder.cluster().revision + 1, change)));
   }
+  bool has_sent_own = cluster.agreed != nullptr;
   for (const int64_t deadline_ms = steady_ms() + kRivalryMs; !next;) {
     if (steady_ms() > deadline_ms) fail_of_rivalry();
-    next = agree_on_secrets(ask_quorum(cluster), change);
+    const Pulled pulled = ask_quorum(cluster);
+    // After a restore the folder may be ahead, and the change would begin a second history.
+    if (!std::exchange(has_sent_own, true)) {
+      const pb::ConfigBundle own = installed_bundle(cluster);
+      if (own.confirmed() > pulled.newest()->revision() && replaces(own, *pulled.newest())) {
+        push_bundle(file_of(own, cluster), own);
+        continue;
+      }
+    }
+    next = agree_on_secrets(pulled, change);
   }
   return push_bundle(file_of(*next, cluster), *next);
 }
@@ -644,13 +677,14 @@ Edited edit_cluster_without(const Path& path, const NodeSet& lost, const ConfigC
 }
 
 Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
-  const Pulled pulled = pull(path);
+  const Pulled pulled = pull(path, {.vouches = true});
   const Proposal own{ConfigFolder(path)};
   if (!own.cluster.local && pulled.of.empty())
     fail(Fault::kUnreachable,
          "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",
          path.parent_path().string());
   own.check_hosts();
+  const bool vouches = !own.cluster.local && doubts_tokens_of(*pulled.newest(), own.base);
   // Only a new revision settles two bundles of which neither replaces the other.
   const bool needs_revision = std::ranges::any_of(pulled.of, [&](const auto& entry) {
     const pb::ConfigBundle& theirs = entry.second.bundle();
@@ -661,13 +695,13 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
   const bool can_release = pulled.is_quorum && !own.base.former_keepers().empty();
   if (own.text == own.base.cluster_file() && !needs_revision && !can_release &&
       !can_mend_certificate(own.cluster, own.base_secrets(), authority_key))
-    return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest())};
+    return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest()), vouches};
   const auto mend_certificate = [&](const ClusterFile& cluster, Secrets& secrets) {
     if (can_mend_certificate(cluster, secrets, authority_key))
       issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
   };
   const Edited edited = change_cluster(path, mend_certificate, {.sends_edit = true});
-  return {edited.bundle.confirmed() == edited.bundle.revision() ? edited : confirm_move(path), true};
+  return {edited.bundle.confirmed() == edited.bundle.revision() ? edited : confirm_move(path), true, vouches};
 }
 
 }  // namespace prefixsort

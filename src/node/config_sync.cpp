@@ -29,7 +29,8 @@ bool has_files(const pb::ConfigExchange& offer) { return !offer.bundle().cluster
 bool prevails(const pb::ConfigExchange& offer, const pb::ConfigBundle& other) {
   if (replaces(offer.bundle(), other)) return true;
   return offer.current_ms() > 0 && offer.bundle().checksum() != other.checksum() &&
-         (!is_from_command(other) || outranks(offer.bundle(), other));
+         (!is_from_command(other) || outranks(offer.bundle(), other)) &&
+         !lacks_confirmed_change(offer.bundle(), other);
 }
 
 bool is_keeper(const ClusterFile& cluster, NodeId node) {
@@ -58,10 +59,31 @@ bool ConfigSync::needs_disk(const pb::ConfigExchange& offer) {
   return offer.claim().revision() != 0 || has_files(offer) || !offer.has_bundle();
 }
 
-void ConfigSync::consider(const pb::ConfigExchange& offer) {
+void ConfigSync::consider(const pb::ConfigExchange& offer, NodeId sender) {
   if (!has_files(offer)) return;
   const std::scoped_lock lock(mutex_);
-  if (prevails(offer, agreed_.get()->bundle)) agreed_.take(offer.bundle());
+  if (prevails(offer, agreed_.get()->bundle)) {
+    agreed_.take(offer.bundle());
+    contested_ms_.clear();
+    contested_until_ms_ = 0;
+  } else if (sender != self_ && are_of_two_histories(offer.bundle(), agreed_.get()->bundle)) {
+    note_other_history(offer.bundle(), sender);
+  }
+}
+
+// One keeper may only have a wrong disk. With two, it may be this node's side that has gone back in time.
+void ConfigSync::note_other_history(const pb::ConfigBundle& bundle, NodeId sender) {
+  constexpr int64_t kContestMs = 10'000;
+  if (!is_keeper(ClusterFile::parse(agreed_.cluster()->path, bundle.cluster_file()), sender)) return;
+  for (const auto& [other, at_ms] : contested_ms_)
+    if (other != sender && at_ms + kContestMs > contested_until_ms_) contested_until_ms_ = at_ms + kContestMs;
+  contested_ms_[sender] = boot_ms();
+}
+
+bool ConfigSync::is_contested() const { return boot_ms() < contested_until_ms_; }
+
+void ConfigSync::extend_lease(int64_t asked_ms, int64_t lease_ms) {
+  if (!is_contested()) agreed_.extend_lease(asked_ms, lease_ms);
 }
 
 pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer, NodeId caller) {
@@ -92,7 +114,7 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer, NodeId 
          "host, or from where the rotation was begun");
   pb::ConfigClaim claim;
   if (!is_local && has_files(offer) && !offer.has_claim()) {
-    consider(offer);
+    consider(offer, caller);
     // An earlier try may have failed to store it.
     const std::scoped_lock lock(mutex_);
     if (const auto own = agreed_.get(); own->bundle.checksum() == offer.bundle().checksum())
@@ -147,16 +169,20 @@ void ConfigSync::weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally&
   const auto answer = parse<pb::ConfigExchange>(reply.body);
   const bool votes = is_keeper(*agreed_.cluster(), peer);
   tally.answers += votes ? 1 : 0;
-  consider(answer);
+  consider(answer, peer);
   const auto own = agreed_.get();
   if (!has_files(answer) && prevails(answer, own->bundle)) withholder_ = peer;
+  if (are_of_two_histories(answer.bundle(), own->bundle) &&
+      std::exchange(other_history_, answer.bundle().checksum()) != answer.bundle().checksum())
+    log("cluster_files_differ", "{}",
+        describe_two_histories(own->cluster.nodes.at(self_).name, own->cluster.nodes.at(peer).name));
   const bool is_ahead = prevails(own_offer(false), answer.bundle());
   if (is_ahead)
     network_.call(peer, request_of(with_proofs(own_offer(true), own->tokens)).SerializeAsString(),
                   {{}, silence_limit_ms(own->cluster.nodes.size()), Lane::kControl}, [](const Reply&) {});
   if (own->bundle.checksum() != answer.bundle().checksum() && !replaces(own->bundle, answer.bundle())) return;
   if (votes) tally.consents.insert(peer);
-  agreed_.extend_lease(asked_ms, answer.current_ms());
+  extend_lease(asked_ms, answer.current_ms());
   // Keepers that went by one another's leases would only see them run down.
   tally.has_renewed |= !is_keeper(own->cluster, self_) &&
                        2 * answer.current_ms() > secrets_lease_ms(own->cluster.nodes.size());
@@ -188,7 +214,7 @@ bool ConfigSync::renew(const Ids& peers, int64_t timeout_ms) {
       return tally.has_renewed ||
              renew({now->cluster.keepers.begin(), now->cluster.keepers.end()}, timeout_ms);
     if (!has_most() || !has_confirmed_keepers(before->bundle, tally.consents)) continue;
-    agreed_.extend_lease(asked_ms, secrets_lease_ms(cluster.nodes.size()));
+    extend_lease(asked_ms, secrets_lease_ms(cluster.nodes.size()));
     tally.has_renewed = true;
   }
   is_disputed_ = !tally.has_renewed && !has_most() && 2 * tally.answers > cluster.keepers.size();
@@ -239,7 +265,7 @@ void ConfigSync::step(const Office& office) {
   if (!agreed_.is_current()) peers.push_back(random_id() % nodes);
   renew(peers, asks_all ? silence_limit_ms(kKeeperPace) : silence_limit_ms(nodes));
   // A cluster serves without most of the file's keepers after `recover`, or before added ones have started.
-  if (office.is_held() && !is_disputed_) agreed_.extend_lease(began_ms, secrets_lease_ms(nodes));
+  if (office.is_held() && !is_disputed_) extend_lease(began_ms, secrets_lease_ms(nodes));
 
   const bool is_fresh = 2 * agreed_.current_ms() > secrets_lease_ms(nodes) && !agreed_.is_in_doubt();
   informant_ = is_fresh ? informant : kNoNode;
@@ -265,7 +291,8 @@ void ConfigSync::mend_folder(const ClusterFile& cluster) {
   if (!finish_install(cluster) && agreed_.is_current() && !has_other_certificate) return;
   pb::ConfigExchange cached;
   *cached.mutable_bundle() = ConfigFolder(cluster.path).bundle();
-  consider(cached);
+  // A node may have dropped the created tokens of that very bundle: see agreed_config.cpp.
+  if (!descends_from(agreed_.get()->bundle, cached.bundle())) consider(cached, self_);
   // etcd and HTTPS read the certificates from there. Another cluster's folder is meant for the next start.
   const std::scoped_lock lock(mutex_);
   if (const auto own = agreed_.get(); has_other_certificate && agreed_.is_current() &&

@@ -29,8 +29,9 @@ class ConfigSync {
   // After that: the later cluster file of a keeper that sends its bundle only to this node's address, since
   // this node has missed the beginning of a rotation.
   std::optional<ClusterFile> find_withheld_file();
-  // Whether most keepers have answered lately, but not with the bundle that this node runs.
-  bool is_disputed() const { return is_disputed_ || agreed_.is_shut_out(); }
+  // Whether most keepers have answered lately, but not with the bundle that this node runs, or several
+  // have a later one of another history.
+  bool is_disputed() const { return is_disputed_ || agreed_.is_shut_out() || is_contested(); }
 
   struct Office {
     NodeId leader = kNoNode;
@@ -48,7 +49,10 @@ class ConfigSync {
   };
 
   pb::ConfigExchange own_offer(bool with_files) const;
-  void consider(const pb::ConfigExchange& offer);
+  void consider(const pb::ConfigExchange& offer, NodeId sender);
+  void note_other_history(const pb::ConfigBundle& bundle, NodeId sender);
+  bool is_contested() const;
+  void extend_lease(int64_t asked_ms, int64_t lease_ms);
   bool renew(const Ids& peers, int64_t timeout_ms);
   void weigh(NodeId peer, const Reply& reply, int64_t asked_ms, Tally& tally);
   void ask(NodeId peer);
@@ -62,10 +66,13 @@ class ConfigSync {
   std::mutex mutex_;  // for claims, and for taking bundles
   std::atomic<bool> is_disputed_ = false;
   std::atomic<int64_t> next_ms_ = 0;
+  std::map<NodeId, int64_t> contested_ms_;  // when each keeper last offered a later bundle of another history
+  std::atomic<int64_t> contested_until_ms_ = 0;
   std::mutex laggards_mutex_;
   std::map<NodeId, std::string> laggards_;  // nodes that lack the latest token, and one that they have
   int64_t doubted_ms_ = INT64_MIN;          // the last doubt of the clock that has hastened a step
   NodeId withholder_ = kNoNode;             // who last named a later bundle without sending it
+  uint64_t other_history_ = 0;              // the checksum that was last logged as such
   NodeId informant_ = kNoNode;              // who last passed on a lease
 };
 

@@ -22,6 +22,7 @@
 #include "catalog/config/tokens.h"
 #include "catalog/file_identity.h"
 #include "catalog/founding.h"
+#include "catalog/keepers/record_log.h"
 #include "catalog/number_file.h"
 #include "protocol/timing.h"
 
@@ -43,14 +44,22 @@ bool has_all_nodes_of(const ClusterFile& later, const ClusterFile& earlier) {
 
 // Or each process would order the secrets anew, and have to write them again, even to a full disk.
 std::string in_fixed_order(const pb::RememberedConfig& memory) {
-  std::string bytes;
+  pb::RememberedConfig seal;
+  *seal.mutable_bundle() = seal_for(memory.bundle());
+  std::string bytes = seal.SerializeAsString();
   {
     google::protobuf::io::StringOutputStream stream(&bytes);
     google::protobuf::io::CodedOutputStream coded(&stream);
     coded.SetSerializationDeterministic(true);
     memory.SerializeToCodedStream(&coded);
   }
-  return bytes;
+  return bytes + seal.SerializeAsString();
+}
+
+std::string stored_form(const pb::ConfigClaim& claim) {
+  pb::ConfigClaim seal;
+  if (claim.has_accepted()) *seal.mutable_accepted() = seal_for(claim.accepted());
+  return seal.SerializeAsString() + claim.SerializeAsString() + seal.SerializeAsString();
 }
 
 bool has_secrets_of(const ClusterFile& cluster, const pb::ConfigBundle& bundle) try {
@@ -59,6 +68,12 @@ bool has_secrets_of(const ClusterFile& cluster, const pb::ConfigBundle& bundle) 
   });
 } catch (const Error&) {
   return false;
+}
+
+// Nodes read the list of created tokens from the bundle, and nothing else reads it.
+bool has_secrets_for_etcd(const ClusterFile& cluster, pb::ConfigBundle bundle) {
+  bundle.mutable_secrets()->erase(kGrantsName);
+  return has_secrets_of(cluster, bundle);
 }
 
 // The other folder has the bundle too, and so have the keepers.
@@ -84,20 +99,23 @@ std::string identity_text(const Path& identity_file) {
   return number_file_text(file_identity(File::open(identity_file.parent_path())));
 }
 
-bool is_copy(const Path& data_folder) {
+// Whether it is neither empty nor a copy. Release 0.8.0 noted no identity, so there only a keeper can tell.
+bool is_original(const Path& data_folder) {
   const Path path = data_folder / kIdentityName;
-  return exists(path) && read_file(path) != identity_text(path);
+  return exists(path) ? read_file(path) == identity_text(path)
+                      : RecordLog::is_original(data_folder / "catalog" / RecordLog::kKeepersName);
 }
 
-// A backup cannot know which tokens have been revoked since. The result is the same on all nodes, and ranks
-// just below the original, so any host that has kept that one, or a later one, brings its tokens back.
+// Neither a backup nor a read-only folder can know which tokens have been revoked since. The result is the
+// same on all nodes, and ranks just below the original, so any host that has kept that one, or a later one,
+// brings its tokens back.
 pb::ConfigBundle without_grants(const pb::ConfigBundle& restored, const Path& cluster_path) {
   Secrets secrets(restored.secrets().begin(), restored.secrets().end());
   if (restored.confirmed() == 0 || parse_grants(secrets[kGrantsName]).empty()) return restored;
   log("tokens_in_doubt",
-      "the data folder is a copy, and {} is older still, so created tokens are valid only if another host "
-      "has "
-      "kept their list: otherwise create them again",
+      "the data folder is a copy or was empty, and {} is read-only, so created tokens are valid only if "
+      "another host has kept their list: otherwise run `prefixsort cluster sync` from a current folder, or "
+      "create them again",
       cluster_path.parent_path().string());
   secrets[kGrantsName] = format_grants({});
   pb::ConfigBundle bundle = next_bundle(restored, restored.cluster_file(),
@@ -124,7 +142,8 @@ AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
   if (const Path path = data_folder_ / kSpareClaimName;
       exists(path) && !spare_claim_.ParseFromString(read_file(path)))
     spare_claim_.Clear();
-  const pb::ConfigBundle first = choose_first();
+  pb::ConfigBundle first = choose_first();
+  if (is_folder_read_only() && !is_original(data_folder_)) first = without_grants(first, file_.path);
   follow(first);
   remember(first);
   try_storing([&] { cache(first); });
@@ -147,9 +166,8 @@ pb::ConfigBundle AgreedConfig::choose_first() {
   known_tokens_.insert(memory.known_tokens().begin(), memory.known_tokens().end());
   try {
     const ConfigFolder folder(file_.path);
-    if (replaces(folder.bundle(), memory.bundle())) return folder.bundle();
-    if (outranks(memory.bundle(), folder.bundle()) && is_copy(data_folder_))
-      *memory.mutable_bundle() = without_grants(memory.bundle(), file_.path);
+    if (replaces(folder.bundle(), memory.bundle()) && !descends_from(memory.bundle(), folder.bundle()))
+      return folder.bundle();
   } catch (const std::exception& error) {
     log("cluster_file_ignored", "{}", error.what());
   }
@@ -211,6 +229,7 @@ bool AgreedConfig::remember(const pb::ConfigBundle& bundle) {
   known_tokens_.insert(mark_of_token(bundle));
   pb::RememberedConfig memory;
   *memory.mutable_bundle() = bundle;
+  memory.mutable_bundle()->clear_seal();
   memory.mutable_known_tokens()->Assign(known_tokens_.begin(), known_tokens_.end());
   const auto write = [path = data_folder_ / kMemoryName, bytes = in_fixed_order(memory)] {
     make_folder(path.parent_path());
@@ -247,7 +266,7 @@ void AgreedConfig::take(const pb::ConfigBundle& bundle) {
     cache(bundle);
   } catch (const std::exception& error) {
     follow(bundle);
-    if (!remember(bundle) || fault_of(error) != Fault::kDisk || !has_secrets_of(file_, bundle)) throw;
+    if (!remember(bundle) || fault_of(error) != Fault::kDisk || !has_secrets_for_etcd(file_, bundle)) throw;
     return log("cluster_file_not_stored", "{}", error.what());
   }
   follow(bundle);
@@ -260,6 +279,9 @@ pb::ConfigClaim AgreedConfig::grant_claim(const pb::ConfigClaim& wanted) {
   pb::ConfigClaim granted;
   if (exists(path) && !granted.ParseFromString(read_file(path)))
     fail(Fault::kCorrupt, "{} is damaged: delete it, and run `prefixsort cluster sync`", path.string());
+  // Commands would build on it, and give the damage a sound checksum.
+  for (pb::ConfigClaim* claim : {&granted, &spare_claim_})
+    if (claim->has_accepted() && !is_intact(claim->accepted())) claim->clear_accepted();
   const auto age = [](const pb::ConfigClaim& claim) {
     return std::pair(claim.revision(), claim.accepted().revision());
   };
@@ -270,12 +292,12 @@ pb::ConfigClaim AgreedConfig::grant_claim(const pb::ConfigClaim& wanted) {
   granted.set_command(wanted.command());
   if (wanted.has_accepted()) *granted.mutable_accepted() = wanted.accepted();
   try {
-    write_for_owner(path, granted.SerializeAsString());
+    write_for_owner(path, stored_form(granted));
   } catch (const Error& error) {
     // New secrets are of no use in the data folder alone.
     if (error.fault() != Fault::kDisk ||
-        (wanted.has_accepted() && !has_secrets_of(file_, wanted.accepted())) ||
-        !store_in_time([spare = data_folder_ / kSpareClaimName, bytes = granted.SerializeAsString()] {
+        (wanted.has_accepted() && !has_secrets_for_etcd(file_, wanted.accepted())) ||
+        !store_in_time([spare = data_folder_ / kSpareClaimName, bytes = stored_form(granted)] {
           write_for_owner(spare, bytes);
         }))
       throw;

@@ -5,6 +5,7 @@
 //   claim       the highest ConfigClaim that a keeper has granted, with the bundle that it last accepted
 #include "catalog/config/config_bundle.h"
 
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -48,6 +49,17 @@ void fill(pb::ConfigBundle& bundle, uint64_t revision, const std::string& text, 
   bundle.set_checksum(checksum(all));
   bundle.set_cluster_file(text);
   bundle.mutable_secrets()->insert(secrets.begin(), secrets.end());
+}
+
+uint64_t seal_of(const pb::ConfigBundle& bundle) {
+  return checksum(fmt::format("{} {} {} {} {} {} {}", bundle.revision(), bundle.checksum(),
+                              bundle.confirmed(), bundle.confirmed_checksum(), bundle.ancestors(),
+                              bundle.former_keepers(), bundle.lineage()));
+}
+
+// Of the bundle itself, or of the last one before it that was confirmed. 0 if that is not known.
+uint64_t last_confirmed_checksum(const pb::ConfigBundle& bundle) {
+  return bundle.confirmed() == bundle.revision() ? bundle.checksum() : bundle.confirmed_checksum();
 }
 
 bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
@@ -117,7 +129,19 @@ void write_secrets(const Path& folder, const pb::ConfigBundle& bundle) {
 bool is_intact(const pb::ConfigBundle& bundle) {
   pb::ConfigBundle again;
   fill(again, bundle.revision(), bundle.cluster_file(), {bundle.secrets().begin(), bundle.secrets().end()});
-  return again.checksum() == bundle.checksum() && bundle.confirmed() <= bundle.revision();
+  return again.checksum() == bundle.checksum() && bundle.confirmed() <= bundle.revision() &&
+         (bundle.seal() == 0 || bundle.seal() == seal_of(bundle));
+}
+
+pb::ConfigBundle seal_for(const pb::ConfigBundle& bundle) {
+  pb::ConfigBundle seal;
+  seal.set_seal(seal_of(bundle));
+  return seal;
+}
+
+std::string stored_form(const pb::ConfigBundle& bundle) {
+  const std::string seal = seal_for(bundle).SerializeAsString();
+  return seal + bundle.SerializeAsString() + seal;
 }
 
 void require_whole(const pb::ConfigBundle& bundle) {
@@ -133,13 +157,38 @@ bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other) {
   return std::pair(one.confirmed(), one.revision()) > std::pair(other.confirmed(), other.revision());
 }
 
+// A lineage is cut short. But if it reaches back to an ancestor of `own`, it has all that came after that.
+bool lacks_confirmed_change(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own) {
+  const auto has = [&](uint64_t earlier) {
+    return bundle.checksum() == earlier || std::ranges::count(bundle.lineage(), earlier) > 0;
+  };
+  const uint64_t confirmed = last_confirmed_checksum(own);
+  const bool is_after_gap = bundle.revision() >= own.revision() + (kRevisionsInGap / 2);
+  return !bundle.cluster_file().empty() && !is_after_gap && confirmed != 0 && !has(confirmed) &&
+         std::ranges::any_of(own.lineage(), has);
+}
+
 bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own) {
   // Changes that no keeper has agreed to count only if they were made on top of what the node has.
   const bool is_from_stale_copy = bundle.confirmed() == 0 && !is_from_command(own) &&
                                   !bundle.cluster_file().empty() && !own.cluster_file().empty() &&
                                   !includes(bundle, own.cluster_file()) &&
                                   bundle.revision() < own.revision() + bundle.ancestors_size();
-  return is_from_command(bundle) && outranks(bundle, own) && !is_from_stale_copy;
+  return is_from_command(bundle) && outranks(bundle, own) && !is_from_stale_copy &&
+         !lacks_confirmed_change(bundle, own);
+}
+
+bool are_of_two_histories(const pb::ConfigBundle& one, const pb::ConfigBundle& other) {
+  return (!outranks(other, one) && lacks_confirmed_change(one, other)) ||
+         (!outranks(one, other) && lacks_confirmed_change(other, one));
+}
+
+std::string describe_two_histories(std::string_view some, std::string_view others) {
+  return fmt::format(
+      "{} and {} have two histories of the cluster file and secrets, as after machines have gone back in "
+      "time. Stop the nodes whose changes you give up, run `prefixsort cluster recover --without NODES "
+      "--accept-loss`, and start them again. Then repeat those changes, above all revocations",
+      some, others);
 }
 
 bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file) {
@@ -158,6 +207,7 @@ pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edit
   fill(next, cluster.revision, cluster.text(), secrets);
   require_whole(next);
   next.set_confirmed(base.confirmed());
+  next.set_confirmed_checksum(last_confirmed_checksum(base));
   next.mutable_ancestors()->Add(base.ancestors().end() - std::min(base.ancestors_size(), kMostAncestors),
                                 base.ancestors().end());
   next.add_ancestors(checksum(base.cluster_file()));
@@ -174,6 +224,10 @@ pb::ConfigBundle summary_of(const pb::ConfigBundle& bundle) {
   summary.set_checksum(bundle.checksum());
   summary.set_confirmed(bundle.confirmed());
   if (is_from_command(bundle)) summary.add_ancestors(*bundle.ancestors().rbegin());
+  if (bundle.confirmed() != bundle.revision()) summary.set_confirmed_checksum(bundle.confirmed_checksum());
+  // From before any likely fork, yet not so old that a later bundle has dropped it.
+  if (!bundle.lineage().empty())
+    summary.add_lineage(bundle.lineage(std::max(0, bundle.lineage_size() - (kMostAncestors / 2))));
   return summary;
 }
 
@@ -236,7 +290,7 @@ void ConfigFolder::install(const pb::ConfigBundle& bundle) {
   ClusterFile::parse(cluster_.path, bundle.cluster_file());
   if ((is_first_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
   const Path pending = pending_file(cluster_);
-  write_for_owner(pending, bundle.SerializeAsString());
+  write_for_owner(pending, stored_form(bundle));
   unpack(bundle);
   remove(pending);
   sync_folder(pending.parent_path());
@@ -245,7 +299,7 @@ void ConfigFolder::install(const pb::ConfigBundle& bundle) {
 void ConfigFolder::unpack(const pb::ConfigBundle& bundle) {
   const ClusterFile next = ClusterFile::parse(cluster_.path, bundle.cluster_file());
   write_secrets(next.secrets, bundle);
-  write_for_owner(record_file(next), bundle.SerializeAsString());
+  write_for_owner(record_file(next), stored_form(bundle));
   write_if_changed(next.path, bundle.cluster_file(), 0644);
   read();
 }
@@ -262,7 +316,7 @@ void ConfigFolder::cache(const pb::ConfigBundle& bundle) {
   require_whole(bundle);
   write_secrets(cluster_.secrets, bundle);
   if (has_record_ && !outranks(bundle, bundle_)) return;
-  write_for_owner(record_file(cluster_), bundle.SerializeAsString());
+  write_for_owner(record_file(cluster_), stored_form(bundle));
   read();
 }
 

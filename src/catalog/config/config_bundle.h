@@ -12,8 +12,15 @@ namespace prefixsort {
 
 using Secrets = std::map<std::string, std::string>;  // by file name
 
-// Whether its files match its checksum.
+// `cluster recover` skips so many, since keepers that it gives up may have revisions that the rest never saw.
+constexpr uint64_t kRevisionsInGap = 1000;
+
+// Whether its files match its checksum, and the rest its seal, if it has one.
 bool is_intact(const pb::ConfigBundle& bundle);
+// A bundle that has nothing but the seal of this one. It is stored before and after the rest, since damage
+// can swallow one. Parsing merges the three.
+pb::ConfigBundle seal_for(const pb::ConfigBundle& bundle);
+std::string stored_form(const pb::ConfigBundle& bundle);
 // Throws unless it is, and has all the secrets.
 void require_whole(const pb::ConfigBundle& bundle);
 // Whether a command has made and checked it. Others are files as `cluster init` or an earlier release left
@@ -21,8 +28,15 @@ void require_whole(const pb::ConfigBundle& bundle);
 bool is_from_command(const pb::ConfigBundle& bundle);
 // Orders bundles by the last revision that most keepers agreed on, and then by their own.
 bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other);
-// Whether a command has made `bundle` after `own`, so that a node takes it from anyone.
+// Whether `bundle` is sure to lack a change that was confirmed in `own`, and no `cluster recover` has given
+// that up. A summary shows nothing as `bundle`, but will do as `own`.
+bool lacks_confirmed_change(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own);
+// Whether a command has made `bundle` on top of `own`, so that a node takes it from anyone.
 bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own);
+// Whether each has a confirmed change that the other lacks, as after machines have gone back in time.
+bool are_of_two_histories(const pb::ConfigBundle& one, const pb::ConfigBundle& other);
+// Says what an operator can do about that, given the names of the nodes.
+std::string describe_two_histories(std::string_view some, std::string_view others);
 // Whether the bundle has this text of the cluster file, or was made from it.
 bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file);
 // Whether the bundle is `earlier`, or was made from it. Two changes of secrets may have one text.

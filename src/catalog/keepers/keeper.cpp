@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kFetchBytes = size_t{1} << 20;
 constexpr uint64_t kSlackBytes = uint64_t{4} << 20;
-constexpr const char* kLogName = "records";
+constexpr const char* kLogName = RecordLog::kKeepersName;
 constexpr const char* kDraftName = "records.draft";
 constexpr const char* kPromiseName = "promise";
 

@@ -90,6 +90,12 @@ void apply(keeper::Entry& entry, RecordMap& records, const RecordLog::Wanted& wa
 
 }  // namespace
 
+bool RecordLog::is_original(const Path& path) {
+  if (!exists(path)) return false;
+  const File file = File::open(path);
+  return file.size() >= kHeadBytes && file.read_at(0, kHeadBytes) == head_for(file);
+}
+
 RecordLog RecordLog::create(const Path& path) {
   RecordLog log;
   log.file_ = File::create(path);

@@ -10,6 +10,10 @@ namespace prefixsort {
 // A file of changes to the catalogue. Only its length, last stamp and config are held in memory.
 class RecordLog {
  public:
+  static constexpr const char* kKeepersName = "records";
+
+  // Whether a log is there, and is no copy. It changes nothing.
+  static bool is_original(const Path& path);
   static RecordLog create(const Path& path);
   // Reads the file through. Throws kMissing.
   static RecordLog open(const Path& path);
