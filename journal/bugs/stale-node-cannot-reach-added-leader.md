@@ -15,4 +15,4 @@ The leader gives up a node that sends no heartbeats only if its calls fail, so n
 
 **Cost.** None.
 
-**Left.** Such a node's etcd member goes by the file on disk. Its HTTP server [no longer does](stale-node-fails-http.md).
+**Since then.** Such a node's [HTTP server](stale-node-fails-http.md) and its etcd member go by the file in memory too. The case `stale-node-runs-no-etcd-member` moves a member to such a node.

@@ -23,10 +23,10 @@ NODES = range(4)
 class SnapshotCluster(HostCluster):
     """Each machine has one disk, with its node's folder, etcd's and its copy of the cluster's."""
 
-    def __init__(self):
-        super().__init__(len(NODES), start=False)
+    def __init__(self, size=len(NODES)):
+        super().__init__(size, start=False)
         AT_END.callback(shell, f"umount -l {self.data}/* {self.folder}/config-? {ROOT}/disk?", check=False)
-        for node in NODES:
+        for node in range(size):
             make_ext4(f"now{node}.img", 300)
             self.attach(node)
             shell(f"cp -a {self.admin}/. {self.etc(node)}")
@@ -40,15 +40,15 @@ class SnapshotCluster(HostCluster):
             os.makedirs(f"{disk}/{at}", exist_ok=True)
             shell(f"mkdir -p {folder} && mount --bind {disk}/{at} {folder}")
 
-    def copy_disks(self, source, target, nodes=NODES):
-        self.stop(*NODES)
-        for node in nodes:
+    def copy_disks(self, source, target, nodes=None):
+        self.stop(*range(self.size))
+        for node in nodes or range(self.size):
             shell(f"umount {' '.join(self.places(node))} {ROOT}/disk{node}")
             shell(f"rm -f {target}{node}.img && cp --sparse=always {source}{node}.img {target}{node}.img")
             self.attach(node)
 
     def start_all(self, seconds=60, must=True):
-        self.start(*NODES)
+        self.start(*range(self.size))
         return self.ready(seconds, must)
 
     def end_without_leader(self):
