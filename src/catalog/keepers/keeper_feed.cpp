@@ -47,9 +47,10 @@ KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& leas
       epoch_(start.head.epoch),
       founding_(start.config.founding()),
       head_(start.previous) {
-  // Nodes keep their views under a new leader, unless it has gone on without some writes.
+  // Nodes keep their views under a new leader, unless it has gone on without some writes, or revived some.
   const auto& gaps = start.config.gaps();
-  add(start.head, start.changes, {}, !gaps.empty() && gaps.rbegin()->epoch() == epoch_);
+  const bool has_revived = start.changes.size() > start.changes.count(kConfigKey);
+  add(start.head, start.changes, {}, has_revived || (!gaps.empty() && gaps.rbegin()->epoch() == epoch_));
   unsettled_writes_ = 1;  // the last leader's, perhaps
   set_config(start.config);
 }
