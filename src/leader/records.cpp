@@ -1,5 +1,7 @@
 #include "leader/records.h"
 
+#include <set>
+
 #include "base/checksum.h"
 #include "base/varint.h"
 #include "format/codec.h"
@@ -28,6 +30,11 @@ pb::Table parse_table(std::string_view value) {
   return table;
 }
 
+Ids layers_in(std::string_view content) {
+  const auto manifest = parse<pb::Manifest>(content);
+  return {manifest.layers().begin(), manifest.layers().end()};
+}
+
 uint64_t parsed_bytes(const Records::Takedown& one) {
   constexpr uint64_t kEntryBytes = 600;
   constexpr uint64_t kReachBytes = 200;
@@ -41,13 +48,22 @@ std::string Records::key_of(std::string_view kind, uint64_t job) { return fmt::f
 
 Records::Change& Records::Change::put(std::string_view kind, uint64_t job,
                                       const google::protobuf::MessageLite& message) {
-  values_[key_of(kind, job)] = kVersion + message.SerializeAsString();
-  return *this;
+  return put_readable(key_of(kind, job), kVersion + message.SerializeAsString(), message);
 }
 
 Records::Change& Records::Change::put_packed(std::string_view kind, uint64_t job,
                                              const google::protobuf::MessageLite& message) {
-  pack(message.SerializeAsString(), Codec::kBalanced, values_[key_of(kind, job)] = kPackedVersion);
+  std::string value(1, kPackedVersion);
+  pack(message.SerializeAsString(), Codec::kBalanced, value);
+  return put_readable(key_of(kind, job), std::move(value), message);
+}
+
+// Each new leader parses the records, so one that cannot be read would end all elections.
+Records::Change& Records::Change::put_readable(std::string key, std::string value,
+                                               const google::protobuf::MessageLite& message) {
+  if (!std::unique_ptr<google::protobuf::MessageLite>(message.New())->ParseFromString(content_of(value)))
+    fail(Fault::kFailed, "the record {} could not be read back, and was not written", key);
+  values_[std::move(key)] = std::move(value);
   return *this;
 }
 
@@ -126,6 +142,12 @@ void Records::apply(const std::string& key, std::string_view value) {
     if (key.starts_with("takedown/")) unindex_takedown(std::stoull(name, nullptr, 16));
     if (key.starts_with("view/") && values_.contains(key))
       views_.erase(parse<pb::View>(content_of(values_.at(key))).name());
+    if (key.starts_with("manifest/")) {
+      const uint64_t job = std::stoull(name, nullptr, 16);
+      layers_below_.erase(job);
+      if (Ids layers = present ? layers_in(content_of(value)) : Ids(); !layers.empty())
+        layers_below_[job] = std::move(layers);
+    }
     values_.erase(key);
     if (present) values_[key] = value;
     if (present && key.starts_with("takedown/")) index_takedown(parse<pb::Takedown>(content_of(value)));
@@ -214,17 +236,54 @@ void Records::check(const Change& change) const {
       const pb::Table after = parse_table(value);
       invariant(after.last_number() >= table_or_empty(name).last_number(),
                 "no version's number is used twice");
-      const std::string manifest = key_of("manifest", current_version(after).job());
-      invariant(values_.contains(manifest) || change.values_.contains(manifest),
-                "the current version has a manifest");
     } else if (key.starts_with("plan/") || key.starts_with("manifest/")) {
       invariant(value.empty() || !values_.contains(key), "a plan or a manifest is written once");
     }
   }
 }
 
+// Every kept version must have its manifest, and every manifest its layers.
+void Records::check_manifests(const Change& change) const {
+  const auto stays = [&](std::string_view kind, uint64_t job) {
+    const auto changed = change.values_.find(key_of(kind, job));
+    return changed != change.values_.end() ? !changed->second.empty() : has(kind, job);
+  };
+  const auto require = [](bool holds, uint64_t job) {
+    if (!holds)
+      fail(Fault::kFailed, "a change would lose the manifest of job {}, and was refused", job_name(job));
+  };
+  std::set<uint64_t> dropped_manifests;
+  std::set<uint64_t> dropped_layers;
+  for (const auto& [key, value] : change.values_) {
+    if (key.starts_with("table/") && !value.empty()) {
+      const pb::Table after = parse_table(value);
+      for (const auto& version : after.versions()) require(stays("manifest", version.job()), version.job());
+    }
+    if (!key.starts_with("manifest/") && !key.starts_with("layer/")) continue;
+    const uint64_t job = std::stoull(key.substr(key.find('/') + 1), nullptr, 16);
+    if (!stays("manifest", job)) {
+      dropped_manifests.insert(job);
+      if (!stays("layer", job)) dropped_layers.insert(job);
+    } else if (key.starts_with("manifest/")) {
+      for (const uint64_t layer : layers_in(content_of(value)))
+        require(stays("manifest", layer) || stays("layer", layer), layer);
+    }
+  }
+  if (dropped_manifests.empty()) return;
+  for (const auto& [name, table] : tables_) {
+    if (change.values_.contains("table/" + name)) continue;
+    for (const auto& version : table.versions())
+      require(!dropped_manifests.contains(version.job()), version.job());
+  }
+  for (const auto& [job, layers] : layers_below_) {
+    for (const uint64_t layer : layers)
+      require(dropped_manifests.contains(job) || !dropped_layers.contains(layer), layer);
+  }
+}
+
 uint64_t Records::write(const Change& change, Charge charge) {
   check(change);
+  check_manifests(change);
   // Of all large records, only a takedown needs no file to be written first, which a full disk would refuse.
   uint64_t takedown_bytes = change.expected_bytes_;
   for (const auto& [key, value] : change.values_) {

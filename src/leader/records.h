@@ -57,6 +57,8 @@ class Records {
 
    private:
     friend class Records;
+    Change& put_readable(std::string key, std::string value, const google::protobuf::MessageLite& message);
+
     Catalog::Records values_;
     uint64_t expected_bytes_ = 0;
     bool uses_reserve_ = false;
@@ -68,7 +70,8 @@ class Records {
   Catalog::Term& term() { return *term_; }
   // False once the lease may have run out, or a write has left the catalogue in an unknown state.
   bool sound() const { return !in_doubt_ && term_->holds(); }
-  // Returns the bytes exchanged with etcd. If it throws anything but kDisk, this leader's term is over.
+  // Returns the bytes exchanged with etcd. It may refuse a change, as with kDisk. Any other failure ends this
+  // leader's term.
   uint64_t write(const Change& change, Charge charge);
   // Changes only this leader's copy.
   void amend(const Change& change);
@@ -129,6 +132,7 @@ class Records {
   static std::string key_of(std::string_view kind, uint64_t job);
   static std::string content_of(std::string_view value);
   void check(const Change& change) const;
+  void check_manifests(const Change& change) const;
   uint64_t held_bytes(const std::string& key) const;
   void apply(const std::string& key, std::string_view value);
   void index_takedown(pb::Takedown record);
@@ -149,6 +153,7 @@ class Records {
   std::map<uint64_t, Takedown> staged_takedowns_;
   std::map<std::string, Takedowns> takedowns_by_table_;
   std::map<std::string, pb::View> views_;
+  std::map<uint64_t, Ids> layers_below_;  // of the manifests that have any
 };
 
 }  // namespace prefixsort
