@@ -121,7 +121,10 @@ void BackupSteps::admit_readers(const pb::Backup& newest, const std::map<NodeId,
            step.place(), work.client().node_name(node), last.number(),
            work.client().node_name(*readers.begin()), newest.number());
   }
-  rule_out_old_root(work, readers, Path(step.place()) / BackupPlace::kFiles);
+  // A copy of the place lacks the root's identity, but is not old if it has this cluster's last backup.
+  const auto own = work.client().ask<pb::LastBackup>(last_backup_request());
+  if (own.series() != newest.series() || own.number() != newest.number() || own.unix_ms() != newest.unix_ms())
+    rule_out_old_root(work, readers, Path(step.place()) / BackupPlace::kFiles);
   const auto sees_it = [newest](NodeId, const std::string& body) {
     const pb::Backup last = newest_in(body);
     return last.id() == newest.id() || may_follow(last, newest);
