@@ -115,7 +115,8 @@ class RangeCutter {
   void add(size_t range, const Drift& drift) {
     const bool empty = night_.base.version.range(range).parts() == 0;
     const bool flooded = drift.added > std::max(drift.before, mean_bytes_);
-    const bool is_outsize = drift.input > 0 && drift.size > std::max(outsize_bytes_, usual_bytes_);
+    // Each split lowers the mean, so without a floor a table that grows in one place would crumble.
+    const bool is_outsize = drift.input > 0 && drift.size > std::max(outsize_bytes_, usual_bytes_ / 2);
     const bool cut =
         flooded || is_outsize || (splittable_bytes_ > 0 && drift.size > kMostOverMean * mean_bytes_);
     if (cut) splittable_bytes_ -= drift.size;
