@@ -165,6 +165,9 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   if (std::exchange(may_drop_versions_, false)) drop_old_versions();
   // After the last write that could drop a version.
   for (const auto& [opening, ago_ms] : context_.records.term().take_opened()) {
+    if (opening.job == 0) {  // the keepers may have forgotten which
+      for (const uint64_t job : context_.records.jobs_with("manifest")) pins_.renew_as_of(job, ago_ms);
+    }
     if (context_.records.has("manifest", opening.job)) pins_.renew_as_of(opening.job, ago_ms, opening.reader);
     inherited_pins_.note_reader(opening.job);
   }

@@ -93,7 +93,7 @@ std::set<Opening> StandIn::versions_to_pin(const std::vector<Asking>& calls) con
     const Records& records = loaded_->records;
     const pb::OpenTable& open = one.request->open_table();
     const auto add = [&](uint64_t job) {
-      opened.insert({job, opened.size() < kMostReaders ? open.reader() : 0});
+      if (job != 0) opened.insert({job, opened.size() < kMostReaders ? open.reader() : 0});
     };
     try {
       if (const auto view = find_view(records, open.name())) {
