@@ -6,4 +6,4 @@
 - **Fix:** a download that is sent from the disk counts as a transfer. It still needs no transfer's turn.
 - **Test:** `tests/cases/http/slow_small_downloads_refuse_lookups.py`.
 - **Cost:** a small download of over 64 KiB gets 503 while transfers hold three quarters of the connections.
-- **Gap (read, not run):** slow clients of look-ups can still take every long stay.
+- **Left then:** [slow clients of look-ups](slow-lookups-refuse-lookups.md) could still take every long stay.

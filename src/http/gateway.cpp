@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/disk_call.h"
 #include "base/usage.h"
+#include "catalog/clock_witness.h"
 #include "catalog/config/tokens.h"
 #include "client/reading/view_cache.h"
 #include "http/http_error.h"
@@ -99,7 +100,11 @@ bool Gateway::await_current_tokens() const {
   return true;
 }
 
-void Gateway::check_clock() { witness_.compare(*agreed_.cluster(), *client()->lines()); }
+void Gateway::check_clock(int64_t came_us) {
+  if (!has_checked_clock(came_us)) host_.witnesses->clear(came_us, *agreed_.cluster(), *client()->lines());
+}
+
+bool Gateway::has_checked_clock(int64_t since_us) const { return host_.witnesses->has_cleared(since_us); }
 
 // The cluster file changes when nodes are added or drained.
 std::shared_ptr<ClusterClient> Gateway::client() {
@@ -131,6 +136,13 @@ Gateway::Slot Gateway::take_turn() {
       std::array{take_transfer_place(), turns_.take(kWaitForTurn, "transfers")});
 }
 
+Gateway::Slot Gateway::try_turn() try {
+  return std::make_shared<std::array<Slot, 2>>(
+      std::array{take_transfer_place(), turns_.take({}, "transfers")});
+} catch (const HttpError&) {
+  return nullptr;
+}
+
 Gateway::Slot Gateway::only_place_of(const Slot& turn) {
   return static_cast<const std::array<Slot, 2>*>(turn.get())->front();
 }
@@ -153,6 +165,8 @@ Gateway::Slot Gateway::take_removal_turn() { return removal_turns_.take(kWaitFor
 Gateway::Slot Gateway::take_listing_turn() { return listing_turns_.take(kWaitForTurn, "lists"); }
 
 Gateway::Slot Gateway::take_long_stay() { return long_stays_.take({}, "long requests"); }
+
+Gateway::Slot Gateway::take_short_stay() { return short_stays_.take({}, "long requests"); }
 
 Gateway::Slot Gateway::take_transfer_place() {
   return std::make_shared<std::array<Slot, 2>>(

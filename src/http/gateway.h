@@ -5,7 +5,6 @@
 
 #include "catalog/config/agreed_config.h"
 #include "client/cluster_client.h"
-#include "http/clock_witness.h"
 #include "http/lookup_share.h"
 #include "http/lookup_statistics.h"
 #include "http/request_head.h"
@@ -28,8 +27,9 @@ class Gateway {
   // Waits a while for the node to be sure that `access_of` goes by the current tokens. With a lease it only
   // reads the clock.
   bool await_current_tokens() const;
-  // Call it before a request relies on any lease.
-  void check_clock();
+  // Call it before anything is shown or done by a lease, for a request that came at that `steady_us`.
+  void check_clock(int64_t came_us);
+  bool has_checked_clock(int64_t since_us) const;
 
   std::shared_ptr<ClusterClient> client();
   // Drops what has gone unused. True once there is no client left.
@@ -41,6 +41,8 @@ class Gateway {
   using Slot = std::shared_ptr<void>;
   // The memory to move any amount of keys, at the client's pace. Waits a while for it.
   Slot take_turn();
+  // The same, but null unless one is free now.
+  Slot try_turn();
   // For a transfer that has only to wait from now on.
   static Slot only_place_of(const Slot& turn);
   // The memory and the CPU to read a few keys. It is never held while waiting for a client.
@@ -51,7 +53,9 @@ class Gateway {
   Slot take_listing_turn();
   // The right to keep a connection for long. Some connections are always left for look-ups.
   Slot take_long_stay();
-  // The same, to send a download. These leave places for look-ups.
+  // For a look-up that got none, to try whether its client is quick.
+  Slot take_short_stay();
+  // A long stay, to send a download. These leave places for look-ups.
   Slot take_transfer_place();
   // The same, to wait for a lost range. These never crowd out transfers.
   Slot take_waiting_place();
@@ -95,12 +99,12 @@ class Gateway {
   Quota removal_turns_;
   Quota listing_turns_{2};
   Quota long_stays_;
+  Quota short_stays_{max_connections_ / 16};
   Quota waiting_places_{max_connections_ / 8};
   Quota polling_places_{max_connections_ / 2};
   Quota transfers_;  // that have a turn or wait for one, and waits for jobs
   size_t most_upload_threads_;
   std::mutex large_upload_;
-  ClockWitness witness_{host_.self};
   LookupStatistics lookups_;
   LookupShare lookup_share_;
   std::mutex mutex_;

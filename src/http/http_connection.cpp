@@ -64,7 +64,7 @@ struct HttpConnection::State {
   }
 
   void write(std::string_view head, std::string_view body = {}, std::string_view tail = {}) {
-    socket.set_limit(kStallLimitMs, &is_allowed);
+    end_ms ? socket.set_limit(*end_ms - steady_ms()) : socket.set_limit(kStallLimitMs, &is_allowed);
     socket.write(head, body, tail);
   }
 
@@ -77,7 +77,7 @@ struct HttpConnection::State {
 
   // Without a size, the body is chunked.
   std::string format_head(const ResponseHead& head, std::optional<size_t> body_bytes) {
-    if (check) std::exchange(check, nullptr)();
+    if (check) check();
     responded = true;
     std::string text;
     text.reserve(320);
@@ -106,6 +106,7 @@ struct HttpConnection::State {
   RequestHead request;
   std::function<bool()> is_allowed;
   std::function<void()> check;
+  std::optional<int64_t> end_ms;
   bool ending = false;
   bool responded = false;
   bool probed = false;
@@ -123,6 +124,7 @@ const RequestHead& HttpConnection::read_head() {
   state.request = {};
   state.is_allowed = nullptr;
   state.check = nullptr;
+  state.end_ms.reset();
   state.ending = true;  // unless it is clear where the next request starts
   auto& parser =
       state.parser.emplace(std::piecewise_construct, std::tuple(), std::tuple(&state.fields_memory));
@@ -147,6 +149,8 @@ void HttpConnection::go_on_while(std::function<bool()> is_allowed) {
 }
 
 void HttpConnection::before_response(std::function<void()> check) { state_->check = std::move(check); }
+
+void HttpConnection::respond_within(int64_t limit_ms) { state_->end_ms = steady_ms() + limit_ms; }
 
 void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take) {
   State& state = *state_;
@@ -187,8 +191,9 @@ void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
 }
 
 void HttpConnection::respond(const ResponseHead& head, const AnswerSpool& body) {
+  const std::string text = state_->format_head(head, body.bytes());
   state_->streaming = true;
-  state_->write(state_->format_head(head, body.bytes()));
+  state_->write(text);
   if (!state_->omits_body())
     body.read([&](std::string_view piece) {
       state_->check_allowed();
@@ -201,8 +206,9 @@ void HttpConnection::start_stream(const ResponseHead& head) {
   if (state_->request.version < 11) {
     throw HttpError(505, "a long answer needs HTTP/1.1: in 1.0 a broken stream looks like a whole one");
   }
+  const std::string text = state_->format_head(head, std::nullopt);
   state_->streaming = true;
-  state_->write(state_->format_head(head, std::nullopt));
+  state_->write(text);
 }
 
 void HttpConnection::write_chunk(std::string_view bytes) {

@@ -29,8 +29,10 @@ class HttpConnection {
   const RequestHead& request() const;
   // Until the next request, its body and a long response go on only while this holds.
   void go_on_while(std::function<bool()> is_allowed);
-  // Calls this once, just before the response to this request begins. It may throw instead.
+  // Calls this before any response to this request begins, which it may forbid by throwing.
   void before_response(std::function<void()> check);
+  // The response to this request breaks off unless the client takes all of it in this time.
+  void respond_within(int64_t limit_ms);
   // Throws HttpError unless the body is whole, and is what its headers say.
   void read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take);
   std::optional<uint64_t> stated_body_bytes() const;

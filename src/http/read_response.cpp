@@ -20,9 +20,11 @@ constexpr int64_t kLookEveryMs = 100;
 constexpr int64_t kQuietMs = 2'000;
 constexpr int64_t kRetryMs = 250;
 constexpr int64_t kMostWaitMs = 15'000;
+constexpr int64_t kShortStayMs = 2'000;
 
 // These end a read early.
 struct TooLarge : std::exception {};
+struct NoSpool : std::exception {};
 struct NoBodyWanted : std::exception {};
 struct MustWait : std::exception {
   explicit MustWait(ReadStep awaited) : step(awaited) {}
@@ -58,6 +60,7 @@ class PieceWriter : public ReadResponse {
 
  protected:
   virtual void take(std::string_view piece) = 0;
+  HttpConnection& connection() const { return connection_; }
 
   // True every so often. A lost client is otherwise noticed only by writing, which a scan may not do for
   // hours.
@@ -107,9 +110,9 @@ class BulkResponse final : public PieceWriter {
 
   void count_read(uint64_t /*bytes*/) override { look_up_from_work(); }
 
-  void run(const std::function<void(ReadResponse&)>& read) {
+  void run(const std::function<void(ReadResponse&)>& read, Gateway::Slot given_turn = nullptr) {
     try {
-      const Gateway::Slot turn = gateway_.take_turn();
+      const Gateway::Slot turn = given_turn ? std::move(given_turn) : gateway_.take_turn();
       read(*this);
     } catch (const NoBodyWanted&) {
       // The head is all that there is to send.
@@ -155,14 +158,24 @@ class LookupResponse final : public PieceWriter {
     gateway_.lookups().add((std::chrono::steady_clock::now() - started) / std::chrono::microseconds(1));
 
     Gateway::Slot stay;
-    if (spool_.bytes() > 0)
-      stay = kind == ReadKind::kDownload ? gateway_.take_transfer_place() : gateway_.take_long_stay();
+    if (spool_.bytes() > 0) stay = kind == ReadKind::kDownload ? gateway_.take_transfer_place() : take_stay();
     spool_.read([this](std::string_view piece) { send(piece); });
     send_rest();
     return true;
   }
 
  private:
+  // Slow clients may have all the long ones, which a quick client does not need.
+  Gateway::Slot take_stay() {
+    try {
+      return gateway_.take_long_stay();
+    } catch (const HttpError&) {
+      Gateway::Slot stay = gateway_.take_short_stay();
+      connection().respond_within(kShortStayMs);
+      return stay;
+    }
+  }
+
   void watch(ReadStep step) override {
     if (step != ReadStep::kGoOn) throw MustWait(step);
     if (!look_up_from_work()) return;
@@ -173,8 +186,7 @@ class LookupResponse final : public PieceWriter {
 
   void take(std::string_view piece) override {
     if (spool_.bytes() + piece.size() > kMostLookupBytes) throw TooLarge();
-    if (!spool_.append(std::make_shared<std::string>(piece)))
-      throw TooLarge();  // for this disk, and a bulk read needs none
+    if (!spool_.append(std::make_shared<std::string>(piece))) throw NoSpool();
   }
 
   Gateway& gateway_;
@@ -183,12 +195,19 @@ class LookupResponse final : public PieceWriter {
   uint64_t read_bytes_ = 0;
 };
 
-// False if it must be a bulk read. It holds no turn while it waits for a range, but tries again and again.
-bool serve_lookup(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read) {
+// False if it must be a bulk read, for which it may have taken a `turn`. It holds none while it waits for a
+// range or the disk, but tries again and again.
+bool serve_lookup(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read,
+                  Gateway::Slot& turn) {
   Gateway::Slot stay;
   for (const int64_t end_ms = steady_ms() + kMostWaitMs;;) {
     try {
       return LookupResponse(call).run(kind, read);
+    } catch (const NoSpool&) {
+      // A bulk read needs no disk, but slow transfers may keep their turns for longer than this disk stalls.
+      turn = call.gateway.try_turn();
+      if (turn || kind == ReadKind::kDownload || steady_ms() > end_ms) return false;
+      if (!stay) stay = call.gateway.take_transfer_place();
     } catch (const MustWait& wait) {
       if (kind == ReadKind::kDownload) return false;
       if (steady_ms() > end_ms && wait.step == ReadStep::kAwaitRebuild) return false;
@@ -209,9 +228,10 @@ bool serve_lookup(const ApiCall& call, ReadKind kind, const std::function<void(R
 }  // namespace
 
 void serve_read(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read) {
-  if (serve_lookup(call, kind, read)) return;
+  Gateway::Slot turn;
+  if (serve_lookup(call, kind, read, turn)) return;
   try {
-    BulkResponse(call).run(read);
+    BulkResponse(call).run(read, std::move(turn));
   } catch (const Outlived&) {
     // This node has been out of the leader's reach for longer than a pin lasts.
     if (call.connection.has_responded()) throw;

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/boot_clock.h"
 #include "catalog/config/tokens.h"
 #include "client/tables.h"
 #include "http/cdx/cdx_routes.h"
@@ -95,6 +96,9 @@ void ApiCall::refuse_fields() const {
 
 namespace {
 
+constexpr const char* kNoTokenMessage = "send the cluster's token as 'Authorization: Bearer TOKEN'";
+constexpr int64_t kSteadyUs = 1'000'000;
+
 void refuse(HttpConnection& connection, ResponseHead head, std::string_view message) {
   // It may quote the request, and JSON takes up to six bytes for each.
   constexpr size_t kMostMessageBytes = 8 << 10;
@@ -146,6 +150,29 @@ void route(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& c
   refuse(connection, {.status = 405, .fields = {{"Allow", methods}}}, "this path takes " + methods);
 }
 
+// These change nothing, and most of them call a holder, whose reply checks the clock.
+bool reads_table(const RequestHead& request) {
+  return request.is_read() &&
+         (request.target.starts_with("/v1/tables/") || request.target.starts_with("/outback/"));
+}
+
+// Lets `serve` respond, or fail, only if `is_sound` holds then. Otherwise it returns false, with nothing
+// sent.
+bool serve_if(HttpConnection& connection, const auto& is_sound, const auto& serve) {
+  connection.before_response([&] {
+    if (!is_sound()) fail(Fault::kStale, "this machine may have stood still");
+  });
+  try {
+    serve();
+  } catch (const std::exception&) {
+    connection.before_response(nullptr);
+    if (connection.has_responded() || is_sound()) throw;
+    return false;
+  }
+  connection.before_response(nullptr);
+  return true;
+}
+
 }  // namespace
 
 std::vector<Route> routes_with(std::vector<Route> more) {
@@ -163,6 +190,7 @@ void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConne
   try {
     const RequestHead& request = connection.read_head();
     target_text = request.target;
+    const int64_t came_us = steady_us();
     const Target target(request.target);
     if (request.is_read() && serve_status_page(connection, target)) return;
     if (request.is_read() && target.match("/healthz")) return serve_health(gateway, connection);
@@ -171,14 +199,27 @@ void serve_request(Gateway& gateway, const std::vector<Route>& routes, HttpConne
     const bool needs_lease =
         (shown && shown->created_unix_ms != 0) ||
         (!target.match("/v1/cluster") && !target.match("/metrics") && !target.match("/metrics/node"));
-    const auto is_sure = [&] { return !needs_lease || gateway.await_current_tokens(); };
-    if (shown && needs_lease) gateway.check_clock();
+    const auto is_sure = [&gateway, needs_lease] { return !needs_lease || gateway.await_current_tokens(); };
+    // A first check often finds doubt, so only a node with steady readers leaves it for later.
+    const bool checks_later = reads_table(request) && gateway.has_checked_clock(came_us - kSteadyUs);
+    if (shown && needs_lease && !checks_later) gateway.check_clock(came_us);
+    const int64_t doubted_ms = clock_doubted_ms;
     if (shown && !is_sure()) throw HttpError(503, kNoLeaseMessage);
     const std::shared_ptr<const Grant> grant = gateway.access_of(request);
-    if (!grant) throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
+    if (!grant) throw HttpError(401, kNoTokenMessage);
     on_authorized();
-    connection.go_on_while([&] { return is_sure() && gateway.access_of(request); });
-    route(gateway, routes, connection, target, *grant);
+    connection.go_on_while([&gateway, &request, is_sure] { return is_sure() && gateway.access_of(request); });
+    const auto is_sound = [&] {
+      gateway.check_clock(came_us);
+      return clock_doubted_ms == doubted_ms;
+    };
+    const auto serve = [&] { route(gateway, routes, connection, target, *grant); };
+    if (checks_later) {
+      if (serve_if(connection, is_sound, serve)) return;
+      if (!is_sure()) throw HttpError(503, kNoLeaseMessage);
+      if (!gateway.access_of(request)) throw HttpError(401, kNoTokenMessage);
+    }
+    serve();
   } catch (const ClientGone&) {
     throw;
   } catch (const std::exception& error) {
