@@ -16,8 +16,8 @@ A reader that is out of the leader's reach for 30 s can still lose its version. 
 
 **Cost.** About 16 bytes a keeper, in the answers to one write, for each version that was so opened.
 
-**Left.** A keeper forgets these notes when it restarts. If it was the only one that the quorums shared, the reader is unpinned until its first renewal, as before.
-The read then fails, and gives no wrong keys. A leader could pin every version when it sees a keeper restart, but each restart would then hold all removed tables on the disks.
-It was shown once on four machines: the leader refused calls while `cat` began, `cat` was paused, the other three nodes were restarted in turn, and the table was replaced. `cat` exited 1 after a right prefix, and 0 without the restarts. `read_lease_test.cpp` has it as an expected failure.
+**A second fix, for restarts.** A keeper forgets these notes when it restarts. On four machines the leader refused calls while `cat` began, `cat` was paused, the other three nodes were restarted in turn, and the table was replaced. `cat` then exited 1 after a right prefix.
+
+Pinning every version at each restart had been rejected, since it would hold all removed tables on the disks. The leader now does so only if the keepers that have its last write, and have not restarted for 30 s, are no write quorum. So one restart alone costs nothing. After several, the versions that are stored at that moment stay for up to 30 s, and later ones are not held. The test is the case `late-leader-clears-opened-version`, which replaces an expected failure in `read_lease_test.cpp`.
 
 A review found that a keeper also forgot the notes that it took while a write had been unsettled for over 10 s. It now keeps those for the next write.

@@ -10,6 +10,7 @@
 #include "catalog/boot_clock.h"
 #include "catalog/keepers/descent.h"
 #include "catalog/keepers/keeper_watch.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -198,6 +199,14 @@ OpenedVersions KeeperFeed::take_opened() {
   const std::scoped_lock lock(mutex_);
   OpenedVersions opened;
   for (const auto& [opening, at_ms] : std::exchange(opened_ms_, {})) opened[opening] = steady_ms() - at_ms;
+  const int64_t lapsed_ms = steady_ms() - kPinMs;
+  const auto remembers = [&](const Follower& one) {
+    return one.stamp >= durable_ && one.restarted_ms < lapsed_ms;
+  };
+  if (forgotten_ms_ > lapsed_ms && !is_write_quorum(config_, followers_where(remembers))) {
+    opened[Opening()] = steady_ms() - forgotten_ms_.value_or(0);
+    forgotten_ms_.reset();
+  }
   return opened;
 }
 
@@ -379,6 +388,8 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
     at_ms = std::max(at_ms, steady_ms() - one.ago_ms());
   }
   follower.answers = true;
+  if (follower.incarnation != 0 && follower.incarnation != answer.incarnation())
+    forgotten_ms_ = follower.restarted_ms = steady_ms();
   follower.incarnation = answer.incarnation();
   follower.verified = answer.verified();
   follower.room_bytes = answer.room_bytes();

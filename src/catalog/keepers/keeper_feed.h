@@ -23,7 +23,8 @@ class KeeperFeed {
   void await_watchers(Stamp write, const keeper::Config& config);
   // Returns once no read lease can hide this write, which a quorum has. Throws kStale.
   void recall_leases(Stamp write);
-  // Those that the keepers have named since the last call.
+  // Those that the keepers have named since the last call. Job 0 stands for all, if too many may have
+  // forgotten.
   OpenedVersions take_opened();
   // The keepers learn of it with the next call, which is made at once if it `is_last` for now.
   void settle(bool is_last);
@@ -53,6 +54,7 @@ class KeeperFeed {
     int64_t progress_ms = 0;
     int64_t asked_ms = INT64_MIN;  // when the last call was sent that found it sound
     uint64_t incarnation = 0;
+    int64_t restarted_ms = INT64_MIN;  // when its incarnation was last seen to change
     uint64_t room_bytes = 0;
     uint64_t room_checks_seen = 0;  // as `failures_seen`
     bool verified = false;
@@ -94,7 +96,8 @@ class KeeperFeed {
   Stamp durable_;  // the last write that `await_quorum` has passed
   Lessees lessees_;
   std::map<Opening, int64_t> opened_ms_;
-  Charge charge_;  // of the last write, until that is confirmed
+  std::optional<int64_t> forgotten_ms_;  // the last `restarted_ms`, until all versions were named for it
+  Charge charge_;                        // of the last write, until that is confirmed
   std::deque<Write> recent_;
   size_t recent_bytes_ = 0;
   keeper::Config config_;
