@@ -1,4 +1,5 @@
 #include "client/append.h"
+#include "base/clock.h"
 #include "base/size.h"
 #include "cli/arguments.h"
 #include "cli/client_files.h"
@@ -18,10 +19,12 @@ struct AppendOptions {
 };
 
 void append(const std::function<ClusterFile()>& load_cluster, AppendOptions options) {
+  const int64_t began_ms = steady_ms();
   options.request.patience_ms = parse_patience_ms(options.patience);
   LineBatches batches = read_batches(open_fixed(fix_files({options.files.begin(), options.files.end()})), {});
   ClusterClient client(load_cluster());
-  OpenPost post(client, options.request.table, options.request.request_id, options.request.patience_ms);
+  OpenPost post(client, options.request.table, options.request.request_id, options.request.patience_ms,
+                began_ms);
   const Appended appended = append_lines(client, options.request, post, std::move(batches), upload_options());
   tell("appended {} to {}, in version {}", format_count(appended.lines, "line"), options.request.table,
        appended.version);

@@ -1,6 +1,7 @@
 #include "client/open_post.h"
 
 #include "base/checksum.h"
+#include "base/clock.h"
 #include "base/haste.h"
 #include "base/pause.h"
 #include "client/job_spec.h"
@@ -10,22 +11,36 @@
 namespace prefixsort {
 
 OpenPost::OpenPost(ClusterClient& client, const std::string& table, const std::string& request_id,
-                   int64_t patience_ms)
+                   int64_t patience_ms, int64_t began_ms)
     : client_(client) {
   JobRequest{.table = table, .request_id = request_id}.to_spec();  // checks both
   post_.set_id(request_id.empty() ? random_id() : checksum(request_id, checksum(table)));
   post_.set_ticket(UINT64_MAX);  // all records are from before its first look
   if (request_id.empty()) return;
-  refresh({.patience_ms = patience_ms});
+  look_first(patience_ms, began_ms);
   is_repeat_ = state_.version() != 0;
   if (!is_repeat_) looking_ = std::jthread(std::bind_front(&OpenPost::keep_looking, this));
 }
 
-void OpenPost::refresh(const AskOptions& options) {
-  if (state_.ByteSizeLong() > 0) return;
+pb::PostStates OpenPost::find(const AskOptions& options) const {
   pb::Posts posts;
   *posts.add_posts() = post_;
-  const pb::PostStates found = find_posts(client_, posts, options);
+  return find_posts(client_, posts, options);
+}
+
+// The ten minutes count back from when the request began, however long it took to reach the leader.
+void OpenPost::look_first(int64_t patience_ms, int64_t began_ms) {
+  const pb::PostStates found = find({.patience_ms = patience_ms});
+  const int64_t waited_ms = steady_ms() - began_ms;
+  state_ = found.states(0);
+  if (state_.version() == 0) state_.set_is_too_late(waited_ms > found.spare_ms());
+  if (state_.overdue_ms() > waited_ms) overdue_ = std::exchange(state_, {});
+  if (state_.ByteSizeLong() == 0) post_.set_ticket(found.ticket());
+}
+
+void OpenPost::refresh(const AskOptions& options) {
+  if (state_.ByteSizeLong() > 0) return;
+  const pb::PostStates found = find(options);
   state_ = found.states(0);
   if (state_.ByteSizeLong() == 0) post_.set_ticket(found.ticket());
 }
@@ -46,6 +61,7 @@ void OpenPost::keep_looking(const std::stop_token& stop) {
 void OpenPost::set_lines(const Totals& lines) {
   looking_ = {};
   post_.set_digest(lines.digest + lines.bytes);
+  if (state_.ByteSizeLong() == 0 && overdue_.digest() == post_.digest()) state_ = overdue_;
 }
 
 void OpenPost::make_idempotent(const std::string& table) {

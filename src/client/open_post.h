@@ -14,9 +14,9 @@ class OpenPost {
  public:
   static constexpr int64_t kLookEveryMs = 60'000;
 
-  // The request id may be empty.
+  // The request id may be empty. `began_ms` is no later than when its writer began it, by `steady_ms`.
   OpenPost(ClusterClient& client, const std::string& table, const std::string& request_id,
-           int64_t patience_ms);
+           int64_t patience_ms, int64_t began_ms);
 
   // Whether its id was taken from the start, so that its lines need only be compared.
   bool is_repeat() const { return is_repeat_; }
@@ -29,12 +29,15 @@ class OpenPost {
   const pb::Post& message() const { return post_; }
 
  private:
+  void look_first(int64_t patience_ms, int64_t began_ms);
+  pb::PostStates find(const AskOptions& options) const;
   void refresh(const AskOptions& options);
   void keep_looking(const std::stop_token& stop);
 
   ClusterClient& client_;
   pb::Post post_;
-  pb::PostStates::State state_;  // the first that was not empty
+  pb::PostStates::State state_;    // the first that was not empty
+  pb::PostStates::State overdue_;  // of an id that may be used anew, but only for other lines
   bool is_repeat_ = false;
   std::jthread looking_;
 };

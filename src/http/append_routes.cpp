@@ -25,7 +25,7 @@ Appended append_body(const ApiCall& call, AppendRequest request,
   // to wait with one.
   const bool is_large = call.connection.stated_body_bytes().value_or(UINT64_MAX) > kMostBytesWithoutTurn;
   Gateway::Slot place = is_large ? call.gateway.take_turn() : call.gateway.take_polling_place();
-  OpenPost post(call.client, request.table, request.request_id, kPatienceMs);
+  OpenPost post(call.client, request.table, request.request_id, kPatienceMs, call.connection.began_ms());
   const UploadOptions options{.scratch = call.gateway.scratch(), .threads = 2, .runs_on_node = true};
   Appended appended;
   const auto take = [&](InputPieces body, uint64_t /*bytes*/) {

@@ -1,7 +1,10 @@
 #include "http/http_connection.h"
 
 #include <fmt/chrono.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/read_size.hpp>
@@ -30,6 +33,14 @@ constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 [[noreturn]] void refuse_head() {
   throw HttpError(431,
                   "the request's line and headers are over " + format_size(kMaxHeadBytes) + ", or too many");
+}
+
+// Or when it was connected, if it has sent nothing.
+int64_t last_received_ms(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return steady_ms() - info.tcpi_last_data_recv;
 }
 
 const std::string& date_now() {
@@ -64,6 +75,7 @@ struct HttpConnection::State {
   }
 
   void write(std::string_view head, std::string_view body = {}, std::string_view tail = {}) {
+    quiet_since_ms = steady_ms();
     end_ms ? socket.set_limit(*end_ms - steady_ms()) : socket.set_limit(kStallLimitMs, &is_allowed);
     socket.write(head, body, tail);
   }
@@ -99,11 +111,13 @@ struct HttpConnection::State {
   }
 
   int descriptor;
+  int64_t quiet_since_ms;  // the next request arrives no earlier
   ClientSocket socket;
   boost::beast::flat_buffer input{kMaxHeadBytes + kBodyPieceBytes};
   CappedMemory fields_memory{kMaxFieldsBytes, refuse_head};
   std::optional<http::request_parser<http::buffer_body, std::pmr::polymorphic_allocator<char>>> parser;
   RequestHead request;
+  int64_t began_ms = 0;
   std::function<bool()> is_allowed;
   std::function<void()> check;
   std::optional<int64_t> end_ms;
@@ -114,12 +128,15 @@ struct HttpConnection::State {
 };
 
 HttpConnection::HttpConnection(const File& socket, const TlsContext& tls)
-    : state_(new State{socket.descriptor(), {socket.descriptor(), tls, kHeadLimitMs}}) {}
+    : state_(new State{socket.descriptor(),
+                       last_received_ms(socket.descriptor()),
+                       {socket.descriptor(), tls, kHeadLimitMs}}) {}
 
 HttpConnection::~HttpConnection() = default;
 
 const RequestHead& HttpConnection::read_head() {
   State& state = *state_;
+  state.began_ms = state.quiet_since_ms;
   state.responded = false;
   state.request = {};
   state.is_allowed = nullptr;
@@ -143,6 +160,8 @@ const RequestHead& HttpConnection::read_head() {
 }
 
 const RequestHead& HttpConnection::request() const { return state_->request; }
+
+int64_t HttpConnection::began_ms() const { return state_->began_ms; }
 
 void HttpConnection::go_on_while(std::function<bool()> is_allowed) {
   state_->is_allowed = std::move(is_allowed);

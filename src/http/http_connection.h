@@ -27,6 +27,9 @@ class HttpConnection {
   // Throws HttpError if the request does not parse, or if it is unclear where its body ends.
   const RequestHead& read_head();
   const RequestHead& request() const;
+  // By `steady_ms`, the request arrived no earlier. It may have lain in the kernel while this node was
+  // paused.
+  int64_t began_ms() const;
   // Until the next request, its body and a long response go on only while this holds.
   void go_on_while(std::function<bool()> is_allowed);
   // Calls this before any response to this request begins, which it may forbid by throwing.

@@ -10,6 +10,7 @@ namespace prefixsort {
 namespace {
 
 constexpr std::string_view kKind = "appended";
+constexpr std::string_view kDroppedKind = "dropped_append";  // one record, with only the times
 
 // A submit or a restore that came since may have had the same lines in its input.
 void note_fate(const Records& records, const pb::AppendRecord& posts, pb::PostStates::State& state) {
@@ -28,7 +29,9 @@ void note_fate(const Records& records, const pb::AppendRecord& posts, pb::PostSt
 AppendLog::AppendLog(LeaderEnv& host, Records& records) : host_(host), records_(records) {
   if (const Ids numbers = records.jobs_with(kKind); !numbers.empty()) first_ = std::ranges::min(numbers);
   catch_up();
-  zero_ms_ = host.steady_ms() - stored_ms_;
+  const auto dropped = records.get<pb::AppendRecord>(kDroppedKind, 0);
+  if (dropped) dropped_ms_ = dropped->committed_ms();
+  zero_ms_ = host.steady_ms() - std::max(stored_ms_, dropped ? dropped->latest_until_ms() : 0);
 }
 
 pb::AppendRecord AppendLog::record(uint64_t number) const {
@@ -67,13 +70,26 @@ std::unordered_map<uint64_t, uint64_t> AppendLog::find_twins(const pb::Posts& po
   return twins;
 }
 
+// A record below its ticket was seen by its first look, which took the id for one that is used anew.
+std::optional<uint64_t> AppendLog::number_of(const pb::Post& post) const {
+  const auto found = numbers_.find(post.id());
+  if (found == numbers_.end() || (found->second < post.ticket() && post.ticket() != UINT64_MAX))
+    return std::nullopt;
+  return found->second;
+}
+
+int64_t AppendLog::spare_ms() const {
+  return dropped_ms_ ? now_ms() - *dropped_ms_ - hastened(kKeptMs) : INT64_MAX;
+}
+
 pb::PostStates AppendLog::find(const pb::Posts& posts) {
   pb::PostStates states;
   states.set_ticket(ticket());
+  states.set_spare_ms(spare_ms());
   const auto twins = find_twins(posts);
   for (const pb::Post& post : posts.posts()) {
     pb::PostStates::State& state = *states.add_states();
-    auto found = numbers_.find(post.id());
+    auto found = number_of(post) ? numbers_.find(post.id()) : numbers_.end();
     if (const auto twin = twins.find(post.digest());
         found == numbers_.end() && twin != twins.end() && numbers_.at(twin->second) >= post.ticket())
       found = numbers_.find(twin->second);
@@ -85,6 +101,7 @@ pb::PostStates AppendLog::find(const pb::Posts& posts) {
     state.set_had_other_lines(state.digest() != post.digest());
     // One that was committed during this request has taken effect, whatever came next.
     if (found->second < post.ticket()) note_fate(records_, earlier, state);
+    state.set_overdue_ms(std::max<int64_t>(0, now_ms() - earlier.committed_ms() - hastened(kKeptMs)));
     state.set_job(earlier.job());
     state.set_version(earlier.version());
   }
@@ -99,15 +116,20 @@ void AppendLog::check(const pb::Posts& posts) {
 bool AppendLog::has_any(const pb::Posts& posts) {
   catch_up();
   return std::ranges::any_of(posts.posts(),
-                             [&](const pb::Post& post) { return numbers_.contains(post.id()); });
+                             [&](const pb::Post& post) { return number_of(post).has_value(); });
+}
+
+// Of the 16th of --memory that ids may take.
+double AppendLog::fullness() const {
+  constexpr uint64_t kPostBytes = 64;
+  constexpr uint64_t kRecordBytes = 256;
+  const uint64_t bytes = (kPostBytes * numbers_.size()) + (kRecordBytes * committed_ms_.size());
+  return static_cast<double>(16 * bytes) / static_cast<double>(host_.cluster->memory_bytes);
 }
 
 void AppendLog::check_room() {
   catch_up();
-  constexpr uint64_t kPostBytes = 64;
-  constexpr uint64_t kRecordBytes = 256;
-  if ((kPostBytes * numbers_.size()) + (kRecordBytes * committed_ms_.size()) >
-      host_.cluster->memory_bytes / 16)
+  if (fullness() > 1)
     fail(Fault::kFailed, "the ids of recent appends fill a 16th of --memory; try again later, or raise it");
 }
 
@@ -132,8 +154,8 @@ void AppendLog::drop_old() {
   if (numbers_.empty()) return;
   // Many go in one write, so the oldest may wait a little for the others.
   constexpr size_t kBatch = 64;
-  const int64_t kept_ms = hastened(kKeptMs);
-  const int64_t slack_ms = kept_ms / 20;
+  const int64_t kept_ms = hastened(kKeptMs + (fullness() > 0.5 ? kLeastSpareMs : kKeptMs));
+  const int64_t slack_ms = hastened(kKeptMs) / 20;
   const size_t records = committed_ms_.size();
   size_t due = 0;
   while (due < std::min(records, kBatch) && now_ms() - committed_ms_[due] >= kept_ms) ++due;
@@ -151,8 +173,14 @@ void AppendLog::drop_old() {
   }
   for (; due > 0; --due, ++first_, committed_ms_.pop_front()) {
     const pb::AppendRecord oldest = record(first_);
-    for (const uint64_t id : oldest.ids()) numbers_.erase(id);
+    for (const uint64_t id : oldest.ids())
+      if (numbers_[id] <= first_) numbers_.erase(id);
     change.drop(kKind, first_);
+    if (oldest.ids().empty()) continue;
+    pb::AppendRecord times;
+    times.set_committed_ms(dropped_ms_.emplace(oldest.committed_ms()));
+    times.set_latest_until_ms(now_ms());
+    change.put(kDroppedKind, 0, times);
   }
   if (!change.empty()) records_.write(change, {});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <unordered_map>
 
 #include "leader/env.h"
@@ -19,10 +20,15 @@ namespace prefixsort {
 // An *idempotent* post has no request id, so its writer's retry has another id. It counts as committed by any
 // post of the same lines since its ticket. So a first try that was delayed cannot undo a later removal.
 //
+// The first look has no ticket, and may itself have been delayed. So it is told how long it may have taken,
+// and ids are kept for up to twice their time.
+//
 // Records age by a clock that runs only while a node leads. Each leader sets it going from the latest record.
 class AppendLog {
  public:
   static constexpr int64_t kKeptMs = 600'000;
+  // How much longer they are kept however full the log is. It outlasts an election.
+  static constexpr int64_t kLeastSpareMs = 20'000;
 
   AppendLog(LeaderEnv& host, Records& records);
 
@@ -41,14 +47,18 @@ class AppendLog {
   pb::AppendRecord record(uint64_t number) const;
   std::unordered_map<uint64_t, uint64_t> find_twins(const pb::Posts& posts);
   void catch_up();
+  std::optional<uint64_t> number_of(const pb::Post& post) const;
+  int64_t spare_ms() const;
+  double fullness() const;
   int64_t now_ms() const { return host_.steady_ms() - zero_ms_; }
 
   LeaderEnv& host_;
   Records& records_;
   uint64_t first_ = 0;
-  int64_t zero_ms_ = 0;                             // of the log's clock, by the host's
-  int64_t stored_ms_ = 0;                           // the latest time that the records have
-  std::deque<int64_t> committed_ms_;                // of each record from `first_` on
+  int64_t zero_ms_ = 0;                // of the log's clock, by the host's
+  int64_t stored_ms_ = 0;              // the latest time that the records have
+  std::optional<int64_t> dropped_ms_;  // when the last record with ids that is gone was committed
+  std::deque<int64_t> committed_ms_;   // of each record from `first_` on
   std::unordered_map<uint64_t, uint64_t> numbers_;  // by post
 };
 

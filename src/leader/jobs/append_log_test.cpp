@@ -24,6 +24,7 @@ using AppendLogTest = RecordsTest;
 
 TEST_F(AppendLogTest, ALonePostIsForgottenInTimeAndItsLateCopyIsRefused) {
   ClockOnly host;
+  host.cluster = std::make_shared<ClusterFile>(ClusterFile{.memory_bytes = 16 << 20});
   AppendLog log(host, records_);
   pb::JobRecord job;
   job.set_version(1);
@@ -32,16 +33,19 @@ TEST_F(AppendLogTest, ALonePostIsForgottenInTimeAndItsLateCopyIsRefused) {
   Records::Change change;
   log.add(job, change);
   records_.write(change, {});
-  host.now_ms = AppendLog::kKeptMs - 1;
+  host.now_ms = (2 * AppendLog::kKeptMs) - 1;
   log.drop_old();
   EXPECT_TRUE(log.has_any(posts));
+  EXPECT_EQ(log.find(posts).spare_ms(), INT64_MAX);
+  EXPECT_EQ(log.find(posts).states(0).overdue_ms(), AppendLog::kKeptMs - 1);
 
-  host.now_ms = AppendLog::kKeptMs * 11 / 10;
+  host.now_ms = AppendLog::kKeptMs * 21 / 10;
   log.drop_old();
   AppendLog successor(host, records_);
   for (AppendLog* one : {&log, &successor}) {
     EXPECT_FALSE(one->has_any(posts));
     EXPECT_TRUE(one->find(posts).states(0).is_too_late());
+    EXPECT_EQ(one->find(posts).spare_ms(), AppendLog::kKeptMs * 11 / 10);
   }
   posts.mutable_posts(0)->set_ticket(log.ticket());
   EXPECT_NO_THROW(successor.check(posts));
@@ -73,6 +77,27 @@ TEST_F(AppendLogTest, OnlyALaterCommitOfTheSameLinesCountsForAnIdempotentPost) {
   EXPECT_EQ(found.states(1).ByteSizeLong(), 0);
   EXPECT_EQ(found.states(2).ByteSizeLong(), 0);
   EXPECT_THROW(log.check(posts), Error);
+}
+
+TEST_F(AppendLogTest, AnIdThatIsUsedAnewOutlastsItsFirstRecord) {
+  ClockOnly host;
+  host.cluster = std::make_shared<ClusterFile>(ClusterFile{.memory_bytes = 16 << 20});
+  AppendLog log(host, records_);
+  pb::JobRecord job;
+  pb::Post& post = *job.mutable_spec()->mutable_append()->add_posts();
+  post.set_id(7);
+  for (const uint64_t version : {1, 2}) {
+    job.set_version(version);
+    post.set_ticket(log.ticket());
+    Records::Change change;
+    log.add(job, change);
+    records_.write(change, {});
+    EXPECT_THROW(log.add(job, change), Error);
+    host.now_ms += AppendLog::kKeptMs * 11 / 10;
+    log.drop_old();
+  }
+  post.set_ticket(UINT64_MAX);
+  EXPECT_EQ(log.find(job.spec().append()).states(0).version(), 2);
 }
 
 class FullAppendLogTest : public AppendLogTest, public testing::WithParamInterface<bool> {};
@@ -110,7 +135,7 @@ TEST_P(FullAppendLogTest, AFullLogRefusesPostsAndDropsNoIdBeforeItsTime) {
   EXPECT_GT(posts, 10'000);
   EXPECT_THROW(AppendLog(host, records_).check_room(), Error) << "as a new leader finds it";
 
-  host.now_ms = AppendLog::kKeptMs - 1;
+  host.now_ms = AppendLog::kKeptMs + AppendLog::kLeastSpareMs - 1;
   log.drop_old();
   EXPECT_FALSE(has_room());
   EXPECT_EQ(log.find(first).states(0).version(), 1);
@@ -125,6 +150,7 @@ TEST_P(FullAppendLogTest, AFullLogRefusesPostsAndDropsNoIdBeforeItsTime) {
   EXPECT_NO_THROW(current.check_room());
   EXPECT_TRUE(current.find(first).states(0).is_too_late());
   EXPECT_THROW(current.check(first), Error);
+  EXPECT_EQ(current.find(first).spare_ms(), AppendLog::kLeastSpareMs);
 }
 
 }  // namespace
