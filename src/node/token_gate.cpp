@@ -40,6 +40,12 @@ void TokenGate::tick() {
 
 void TokenGate::release() {
   while (!waiting_.empty() && (agreed_.is_current() || steady_ms() > waiting_.front().deadline_ms)) {
+    // The network is about to close a connection whose token has ended, and its caller then tries again with
+    // the new one. A refusal would pass for a fault of this node.
+    if (const Waiting& next = waiting_.front(); steady_ms() <= next.deadline_ms &&
+                                                !agreed_.accepts(next.call->secret) &&
+                                                !next.call->connection.expired())
+      return;
     const Waiting first = std::move(waiting_.front());
     waiting_.pop_front();
     waiting_bytes_ -= first.bytes;
