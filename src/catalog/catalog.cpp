@@ -49,6 +49,13 @@ std::vector<NodeId> keepers_within_reach(const keeper::Config& config, std::vect
   return wanted;
 }
 
+// A local cluster's folder is restored whole.
+HostCopy host_copy_for(const Catalog::Options& options) {
+  const auto cluster = options.cluster();
+  if (cluster->local || !options.lasting.has) return {};
+  return {host_copy_file(*cluster, options.self), options.lasting.has};
+}
+
 class LeaderTerm final : public Catalog::Term {
  public:
   LeaderTerm(std::shared_ptr<Shared> shared, std::shared_ptr<EtcdAccess> access, std::unique_ptr<Lease> lease)
@@ -66,7 +73,8 @@ class LeaderTerm final : public Catalog::Term {
   }
 
   void begin(Founding own) {
-    Recovered recovered = recover(keepers_, store_, *shared_->options.cluster(), own);
+    Recovered recovered =
+        recover(keepers_, store_, *shared_->options.cluster(), own, shared_->options.lasting);
     records_ = std::move(recovered.records);
     config_ = recovered.config;
     *lineage_.mutable_gaps() = config_.gaps();
@@ -226,9 +234,9 @@ class LeaderTerm final : public Catalog::Term {
 
 struct Catalog::State {
   explicit State(Options options)
-      : keeper(std::make_shared<Keeper>(options.folder, options.self,
-                                        gap_file(*options.cluster(), options.self),
-                                        sequence_file(*options.cluster(), options.self))),
+      : keeper(std::make_shared<Keeper>(
+            options.folder, options.self, gap_file(*options.cluster(), options.self),
+            sequence_file(*options.cluster(), options.self), host_copy_for(options))),
         shared(std::make_shared<Shared>(std::move(options))) {
     if (const Founding founding = keeper->founding(); founding == served()) joined = founding;
     keeper->grants().set_nodes(shared->options.cluster()->nodes.size());

@@ -19,6 +19,13 @@ namespace prefixsort {
 // has lost writes, or everything, is caught and put right before the next leader serves.
 class Catalog {
  public:
+  using Records = std::map<std::string, std::string>;
+  // Records that outlast a restore of all data folders. See keepers/host_copy.h.
+  struct Lasting {
+    std::function<bool(std::string_view key)> has;
+    // The changes that bring back what a restore has lost, given those of its state and of a later one.
+    std::function<Records(Records now, Records later)> revive;
+  };
   struct Options {
     std::function<std::shared_ptr<const ClusterFile>()> cluster;  // as it is now
     NodeId self = kNoNode;
@@ -27,12 +34,12 @@ class Catalog {
     // Sends a request to another node's `serve_peer`, with a time limit. A poll, or one that is charged as
     // `repeated`, may be raced over two connections and arrive twice.
     std::function<void(NodeId, std::string, Charge, Network::Callback)> call_peer;
+    Lasting lasting{};
   };
   struct Leader {
     NodeId node = kNoNode;
     uint64_t epoch = 0;  // a small number that rises with each new leader, even if etcd is lost
   };
-  using Records = std::map<std::string, std::string>;
 
   // One term as leader. Its lease is renewed in the background; destroying it resigns.
   class Term {

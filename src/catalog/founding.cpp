@@ -23,6 +23,10 @@ Path sequence_file(const ClusterFile& cluster, NodeId node) {
   return fmt::format("{}.sequence-{}", cluster.path.string(), node);
 }
 
+Path host_copy_file(const ClusterFile& cluster, NodeId node) {
+  return fmt::format("{}.takedowns-{}", cluster.path.string(), node);
+}
+
 Founding read_founding(const Path& file) { return read_number_file(file).value_or(kNoFounding); }
 
 size_t count_founding(const KeeperAnswers& answers, Founding founding) {

@@ -26,6 +26,8 @@ Path served_file(const ClusterFile& cluster);
 Path gap_file(const ClusterFile& cluster, NodeId node);
 // And the sequence number of its last write.
 Path sequence_file(const ClusterFile& cluster, NodeId node);
+// And its HostCopy.
+Path host_copy_file(const ClusterFile& cluster, NodeId node);
 // kNoFounding if the file is missing or damaged.
 Founding read_founding(const Path& file);
 

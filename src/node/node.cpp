@@ -2,6 +2,7 @@
 
 #include "base/block_cache.h"
 #include "base/log.h"
+#include "leader/tables/lost_takedowns.h"
 #include "net/spare_lane.h"
 #include "node/owner/compactor.h"
 #include "node/store/scrubber.h"
@@ -61,7 +62,8 @@ Node::Node(AgreedConfig& agreed, const ClusterFile& cluster, NodeId id)
                       // keepers.
                       context_.network.call(peer, request.SerializeAsString(), {charge, timeout_ms, lane},
                                             std::move(done));
-                    }}),
+                    },
+                .lasting = {is_takedown_record, revive_takedowns}}),
       config_sync_(agreed, context_.network, id),
       gate_(agreed, context_.network, id) {
   context_.network.serve([this](const Call& call) { receive(call); });

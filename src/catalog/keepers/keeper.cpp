@@ -50,10 +50,11 @@ void link_or_copy(const Path& from, const Path& to) {
 
 }  // namespace
 
-Keeper::Keeper(Path folder, NodeId self, Path gap_file, Path sequence_file)
+Keeper::Keeper(Path folder, NodeId self, Path gap_file, Path sequence_file, HostCopy host_copy)
     : folder_(std::move(folder)),
       gap_file_(std::move(gap_file)),
       sequence_file_(std::move(sequence_file)),
+      host_copy_(std::move(host_copy)),
       first_incarnation_(random_id()),
       watch_(self, boot_ms()),
       grants_(boot_ms()) {}
@@ -66,7 +67,10 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   if (answer.accepted() && (request.has_append() || request.install().last())) {
     note_last_gap();
     note_last_write();
+    if (log_) host_copy_.follow(*log_, request.has_append() ? &request.append().entry() : nullptr);
   }
+  if (const auto kept = request.has_fence() ? host_copy_.stamp_in(request.founding()) : std::nullopt)
+    set_stamp(answer.mutable_host_stamp(), *kept);
   answer.set_has_gone_back(has_gone_back_);
   answer.set_promised_epoch(promised_epoch());
   answer.set_standing(standing_);
@@ -201,7 +205,11 @@ bool Keeper::act(const keeper::Request& request, keeper::Answer& answer) {
   if (request.has_append() || request.has_install()) write_founding(request.founding());
   if (request.has_append()) return append(request.append());
   if (request.has_install()) return install(request.install());
-  if (log_) answer.set_log_piece(log_->read(request.fetch_offset(), kFetchBytes));
+  if (request.of_host()) {
+    answer.set_log_piece(host_copy_.read(request.fetch_offset(), kFetchBytes));
+  } else if (log_) {
+    answer.set_log_piece(log_->read(request.fetch_offset(), kFetchBytes));
+  }
   return true;
 }
 

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 
+#include "catalog/keepers/host_copy.h"
 #include "catalog/keepers/keeper_watch.h"
 #include "catalog/keepers/read_lease.h"
 #include "catalog/keepers/record_log.h"
@@ -16,7 +17,8 @@ namespace prefixsort {
 class Keeper {
  public:
   // The two files lie on another disk, and so show if this one goes back to before the last gap or write.
-  explicit Keeper(Path folder, NodeId self = 0, Path gap_file = {}, Path sequence_file = {});
+  explicit Keeper(Path folder, NodeId self = 0, Path gap_file = {}, Path sequence_file = {},
+                  HostCopy host_copy = {});
   static Reserve reserve_of(const Path& folder) { return Reserve(folder / "reserve"); }
 
   // Whatever it accepts is synced before it returns. Thread-safe.
@@ -56,6 +58,7 @@ class Keeper {
   Path gap_file_;
   uint64_t noted_gap_ = 0;
   Path sequence_file_;
+  HostCopy host_copy_;
   // Notes that could not be written are tried again with each write.
   bool lacks_gap_note_ = false;
   bool lacks_sequence_note_ = false;

@@ -171,17 +171,18 @@ RecordMap RecordLog::records(const Wanted& wanted) const {
   return records;
 }
 
-void RecordLog::copy_live_records(RecordLog& out) const {
+void RecordLog::copy_live_records(RecordLog& out, const Wanted& wanted) const {
   std::map<std::string, Stamp> last_change;
   for_each_entry([&](keeper::Entry& entry) {
-    for (const keeper::Change& change : entry.changes()) last_change[change.key()] = to_stamp(entry.stamp());
+    for (const keeper::Change& change : entry.changes())
+      if (wanted(change.key())) last_change[change.key()] = to_stamp(entry.stamp());
   });
   for_each_entry([&](keeper::Entry& entry) {
     const Stamp stamp = to_stamp(entry.stamp());
     keeper::Entry live;
     set_stamp(live.mutable_stamp(), stamp);
     for (keeper::Change& change : *entry.mutable_changes())
-      if (!change.value().empty() && last_change[change.key()] == stamp)
+      if (!change.value().empty() && wanted(change.key()) && last_change[change.key()] == stamp)
         *live.add_changes() = std::move(change);
     if (live.changes_size() > 0 || stamp == stamp_) out.append(live);
   });

@@ -34,7 +34,7 @@ class RecordLog {
   using Wanted = std::function<bool(std::string_view key)>;
   RecordMap records(const Wanted& wanted) const;
   // Appends to `out` only the values that are still current.
-  void copy_live_records(RecordLog& out) const;
+  void copy_live_records(RecordLog& out, const Wanted& wanted = [](std::string_view) { return true; }) const;
 
  private:
   void note(const keeper::Entry& entry);

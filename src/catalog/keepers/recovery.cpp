@@ -252,6 +252,40 @@ RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Reque
   }
 }
 
+void add_config(Recovered& result) {
+  const std::string config = result.config.SerializeAsString();
+  if (std::exchange(result.records[kConfigKey], config) != config) result.changes[kConfigKey] = config;
+}
+
+// A host's copy is ahead only if the data folders have gone back. Sequence numbers keep up with the clock,
+// and so also show that across the gaps of two restores.
+void revive_lasting_records(const KeeperGroup& keepers, keeper::Request request, const KeeperAnswers& fenced,
+                            const Catalog::Lasting& lasting, Recovered& result) {
+  if (!lasting.revive) return;
+  std::map<std::pair<uint64_t, Stamp>, NodeId> ahead;
+  for (const auto& [node, answer] : fenced)
+    if (const Stamp stamp = to_stamp(answer.host_stamp());
+        stamp > result.previous || stamp.sequence > result.previous.sequence)
+      ahead[{stamp.sequence, stamp}] = node;
+  request.set_of_host(true);
+  for (const auto& [age, node] : std::views::reverse(ahead)) {
+    try {
+      RecordMap now;
+      for (const auto& record : result.records)
+        if (lasting.has(record.first)) now.insert(record);
+      RecordMap later = fetch_records(keepers, node, request, age.second);
+      later.erase(kConfigKey);
+      for (const auto& [key, value] : lasting.revive(std::move(now), std::move(later)))
+        result.records[key] = result.changes[key] = value;
+      return;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kMissing) throw;
+      log("takedowns_not_read", "the copy on the host of {} is damaged: {}", keepers.name(node),
+          error.what());
+    }
+  }
+}
+
 }  // namespace
 
 void refuse_second_founding(const KeeperGroup& keepers, const ClusterFile& cluster,
@@ -277,7 +311,8 @@ void refuse_second_founding(const KeeperGroup& keepers, const ClusterFile& clust
          names_of(keepers, members), names_of(keepers, elders), served_file(cluster).filename().string());
 }
 
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own) {
+Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own,
+                  const Catalog::Lasting& lasting) {
   EtcdStore::Contents in_etcd = store.load();
   const uint64_t etcd_epoch = in_etcd.is_damaged ? 0 : in_etcd.head.epoch;
   const std::string etcd_config = in_etcd.records.contains(kConfigKey) ? in_etcd.records[kConfigKey] : "";
@@ -333,15 +368,15 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   add_term(result.config, result.head);
   if (has_gap && !is_new && epoch > result.previous.epoch + kEpochsInGap / 2)
     add_gap(result.config, result.previous, epoch);
-  const auto add_config = [&] {
-    const std::string config = result.config.SerializeAsString();
-    if (std::exchange(result.records[kConfigKey], config) != config) result.changes[kConfigKey] = config;
+  const auto complete = [&] {
+    revive_lasting_records(keepers, request, fenced, lasting, result);
+    add_config(result);
   };
   // The keepers' records have checksums, so they also replace any of the same age that are in doubt.
   const bool is_as_good = etcd_age == Age(newest) && (in_etcd.is_proven || is_new);
   if (is_own_etcd && (etcd_age > Age(newest) || is_as_good)) {
     result.records = std::move(in_etcd.records);
-    add_config();
+    complete();
     store.write(in_etcd.head, result.head, result.changes, {}, in_etcd.leftovers);
   } else {
     log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
@@ -349,7 +384,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
         result.previous.sequence);
     in_etcd.records.clear();
     result.records = fetch_records(keepers, source, request, result.previous);
-    add_config();
+    complete();
     // No earlier head was this one, so no delayed request can take effect in the emptied store.
     const Stamp emptied{0, epoch};
     store.clear(in_etcd.head, emptied);

@@ -15,14 +15,15 @@ struct Recovered {
   Stamp previous;       // the newest state that was found
   Stamp head{};         // the same records under the new leader's epoch
   keeper::Config config;
-  RecordMap changes{};  // from `previous` to `head`: the config, if that is new
+  RecordMap changes{};  // from `previous` to `head`: the config if that is new, and what was revived
 };
 
 // A new leader's first act: fences the keepers, finds the newest state among them and etcd, and leaves
 // it in etcd under a new epoch. Throws kUnreachable if too few keepers answer. A catalogue
 // that does not name its keepers yet has those of the cluster file. `own` is the founding of this node's
 // folder.
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own);
+Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own,
+                  const Catalog::Lasting& lasting);
 
 // Throws if this catalogue was begun under an outdated cluster file, by hosts that did not know of the
 // keepers that have the cluster's own.

@@ -1,6 +1,6 @@
 """An export by nodes is cut short under one takedown. The cluster is restored from a backup of before that
-takedown, another one is added, and the same export command is run again. In the control the cluster is only
-restarted, and the first takedown is lifted.
+takedown, on hosts that have no copy of it. Another one is added, and the same export command is run again.
+In the control the cluster is only restarted, and the first takedown is lifted.
 
 No export that begins after `takedown add` gives its keys, and an export has all other keys."""
 
@@ -34,7 +34,7 @@ def show(control):
 
     c.stop(*NODES)
     if not control:
-        shell(f"rm -rf {c.data}/* && tar -C {c.data} -xf backup.tar")
+        shell(f"rm -rf {c.data}/* {c.folder}/config-?/*.takedowns-? && tar -C {c.data} -xf backup.tar")
     c.start(*NODES)
     c.ready()
     if control:
