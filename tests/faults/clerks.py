@@ -14,7 +14,7 @@ from random import Random
 
 from .client import MIRROR_MODES, Client
 from .inputs import as_text
-from .ledger import Books, Entry, Hiding, Keys, Ledger, Version, find_unexplained, without
+from .ledger import Books, Entry, Hiding, Keys, Ledger, Restored, Version, find_unexplained, without
 from .nemesis import Nemesis
 from .patrons import HOSTS, Answer, Desk, Patron, host_prefix
 from .record import Event, await_true
@@ -43,6 +43,7 @@ class Clerk:
         self.posts: dict[str, list[tuple[str, Keys, float]]] = {table: [] for table in self.tables}
         self.reasons: dict[str, Hiding] = {}
         self.backups: dict[str, dict[int, Keys]] = {table: {} for table in self.tables}
+        self.appended_in_backup: dict[tuple[str, int], Restored] = {}
         self.hidden_in_backup: dict[str, list[Hiding]] = {}
         scope = [word for table in self.tables for word in ("--table", table)]
         self.read_token, self.append_token = (
@@ -114,8 +115,9 @@ class Clerk:
         self.kept[table] = [one["version"] for one in listing["versions"]]
         return listing
 
-    def commit(self, table: str, end: float, version: Version) -> None:
+    def commit(self, table: str, end: float, version: Version, merges: bool = True) -> None:
         ledger = self.books[table]
+        version = version._replace(restored=ledger.now.restored) if merges else version
         number = ledger.last + 1
         replaced = ledger.now.replaced if version.is_append and ledger.now.is_append else ledger.current
         versions = ledger.versions | {number: version._replace(keys=sorted(version.keys), replaced=replaced)}
@@ -192,9 +194,11 @@ class Clerk:
         expect(self.job("merge", table, "--allow-empty", *words, text=as_text(lines)), "a merge was refused")
         self.commit(table, self.now(), Version(without(now.keys + lines, [gone]), now.posts))
 
-    def guarded(self, table: str, change: Callable[[list[str]], Callable[[float], None] | None]) -> None:
+    def guarded(
+        self, table: str, change: Callable[[list[str]], Callable[[float], None] | None], drops_restored: bool
+    ) -> None:
         """`change` gives what enters it, or None if it was refused. A rival append must outlive it."""
-        has_posts, luck = bool(self.books[table].now.posts), self.dice.random()
+        has_posts, luck = bool(self.books[table].now.posts) or drops_restored, self.dice.random()
         if luck < 0.6 or has_posts:
             discards = luck < (0.6 if has_posts else 0.2)
             enter = change([GUARD] * discards)
@@ -243,9 +247,9 @@ class Clerk:
                 return None
             takedowns = self.own_takedowns(table)
             keys = without([*itertools.chain(*files.values())], takedowns.values())
-            return lambda end: self.commit(table, end, Version(keys))
+            return lambda end: self.commit(table, end, Version(keys), merges=False)
 
-        self.guarded(table, change)
+        self.guarded(table, change, self.books[table].now.restored is not None)
 
     def roll_back(self, table: str) -> None:
         ledger = self.books[table]
@@ -314,6 +318,9 @@ class Clerk:
         listed = json.loads(self.insist("backup", "list", place, "--json").body)["backups"]
         known = self.backups[table] | {listed[-1]["backup"]: self.books[table].now.keys}
         self.backups[table] = {one["backup"]: known[one["backup"]] for one in listed}
+        now, number = self.books[table].now, listed[-1]["backup"]
+        if posts := now.posts or (now.restored.posts if now.restored else None):
+            self.appended_in_backup[table, number] = Restored(table, number, posts)
         self.hidden_in_backup[table] = list(self.books[table].takedowns.values())
 
     def restore(self, table: str) -> None:
@@ -321,6 +328,7 @@ class Clerk:
         if not self.backups[source]:
             return
         number, keys = self.dice.choice(list(self.backups[source].items()))
+        held, appended = self.books[table].now.restored, self.appended_in_backup.get((source, number))
         own = set(self.books[table].takedowns.values())
         words = ["restore", table, self.bed.exports / f"backup-{source}", "--backup", number, "--allow-empty"]
 
@@ -328,9 +336,10 @@ class Clerk:
             is_done = self.job(*words, *guard)
             hidings, due = self.learn_takedowns(table, self.now()), own | set(self.hidden_in_backup[source])
             expect(hidings == due if is_done else own <= hidings <= due, "a restore left other takedowns")
-            return (lambda end: self.commit(table, end, Version(keys))) if is_done else None
+            version = Version(keys, restored=appended)
+            return (lambda end: self.commit(table, end, version, merges=False)) if is_done else None
 
-        self.guarded(table, change)
+        self.guarded(table, change, held is not None and not held.yields_to(appended, source, number))
 
     def step(self) -> None:
         table = self.dice.choice(self.tables)

@@ -17,11 +17,25 @@ class Hiding(NamedTuple):
     keys: frozenset[bytes] = frozenset()
 
 
+class Restored(NamedTuple):
+    """A backup that has appended lines, which stay guarded once it is restored."""
+
+    place: str
+    number: int
+    posts: frozenset[str]
+
+    def yields_to(self, other: "Restored | None", place: str, number: int) -> bool:
+        """To a backup that has the same lines, or to a later one from its place."""
+        is_later = place == self.place and number >= self.number
+        return is_later or (other is not None and self.posts <= other.posts)
+
+
 class Version(NamedTuple):
     keys: Keys  # as stored, in order
     posts: frozenset[str] = frozenset()  # the appends since the last `submit` or `restore`
     replaced: int = 0
     is_append: bool = False
+    restored: Restored | None = None
 
 
 @dataclass(frozen=True)
