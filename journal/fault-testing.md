@@ -828,3 +828,23 @@ Reading the fix showed no way to a wrong key, past the byte bound or to a commit
 ## The check of 0.8.0
 
 It has [an entry of its own](checking-the-release.md).
+
+## After the fixes of 0.8.0's bugs
+
+All 768 directed cases ran once on a build of 7714a3c1, ten at a time, on 32 cores with a load of about 90. 762 passed.
+
+- `rack_lost_7304` found a real bug: a merge's report had the wrong counts in `changed`.
+- Five `clerks_*` cases failed because their model still let a `submit` replace restored lines that had been appended. The model now demands the guard. Those five and eleven others then passed.
+
+### Beside a steady appender
+
+The older cases were written for a quiet cluster, so `--appender` runs them beside one writer, and reads its table at the end. On the same build, 55 of 71 and then 119 of 140 passed. Eleven of the first 16 failures came from the checker's not knowing the writer's table, which was mended before the second run.
+
+| What failed | Verdict |
+|---|---|
+| All six `move_*` cases: no copy moved within 120 s | The product's fault: [appends stopped all moves](bugs/no-rebalance-under-appends.md), even those of other tables |
+| Cases that wait until no file is left, or compare all files | They assume that there is no other table |
+| `backup_46*` | They replace the cluster in mid-run, and the writer's table with it |
+| `night_holder_down_dataset_on_four` | It destroys two of four machines within 1.3 s, and the writer's table could not be read afterwards |
+
+No other confirmed append was lost, doubled or partial.
