@@ -321,16 +321,28 @@ void Sourcing::sync_sources() {
   if (job_.may_use_base()) return;
   for (const auto& [source, metadata] : job_.files.sources) {
     const NodeId origin = origin_of(source);
-    if (metadata.durable() || !job_.world.up(origin) || !syncing_.insert(source).second) continue;
+    if (metadata.durable() || !job_.world.up(origin) || job_.now_ms() < syncs_[source].due_ms) continue;
+    syncs_[source].due_ms = INT64_MAX;
     NodeCommand& command = job_.commands.emplace_back(origin);
     *command.request.mutable_sync_source() = file_name(job_.record.id(), pb::KIND_SOURCE, source);
-    command.settled = [=, this](const Outcome& outcome) {
-      syncing_.erase(source);
-      job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
-      if (outcome.error)
-        job_.budget.charge(PlanBudget::kTaskBytes);  // the failures are few before the job fails
-    };
+    command.settled = std::bind_front(&Sourcing::settle_sync, this, source);
   }
+}
+
+// A node that is short of descriptors or memory may soon have them again. If it does not, recovery files take
+// the place of its runs. So only a disk's failures are counted, and the others get the job's patience.
+void Sourcing::settle_sync(uint64_t source, const Outcome& outcome) {
+  const NodeId origin = origin_of(source);
+  unsigned uncounted = 0;
+  const bool may_pass = outcome.error && outcome.error->fault() == Fault::kFailed;
+  job_.note_failure(outcome, origin, may_pass ? uncounted : failures_[splits_.count() + origin]);
+  if (outcome.error) job_.budget.charge(PlanBudget::kTaskBytes);  // the failures are few before the job fails
+  if (!may_pass) return void(syncs_.erase(source));
+  Sync& sync = syncs_[source];
+  if (sync.failures == 0) sync.failing_since_ms = job_.now_ms();
+  sync.due_ms = job_.now_ms() + (int64_t{500} << std::min(sync.failures++, 6U));
+  if (job_.failure.empty() && job_.out_of_patience(sync.failing_since_ms))
+    job_.failure = outcome.error->what();
 }
 
 void Sourcing::advance(bool wanted) {

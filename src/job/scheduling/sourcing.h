@@ -33,6 +33,11 @@ class Sourcing {
   size_t splits_sorted() const { return splits_sorted_; }
 
  private:
+  struct Sync {
+    int64_t due_ms = INT64_MIN;  // INT64_MAX while one is under way
+    unsigned failures = 0;
+    int64_t failing_since_ms = 0;
+  };
   struct Sort {
     Ids splits;
     double weight = 1;
@@ -63,6 +68,7 @@ class Sourcing {
   void settle_sort(uint64_t source, const Outcome& outcome);
   void mark_overdue();
   void sync_sources();
+  void settle_sync(uint64_t source, const Outcome& outcome);
 
   JobSetting& job_;
   Splits splits_;
@@ -73,7 +79,7 @@ class Sourcing {
   size_t most_stand_ins_ = SIZE_MAX;
   std::map<uint64_t, Sort> sorts_;         // by source
   Ids sequels_;                            // of those, the ones that wait for the model
-  std::set<uint64_t> syncing_;             // sources
+  std::map<uint64_t, Sync> syncs_;         // by source
   std::set<NodeId> sorters_;               // that have been given a sort
   std::map<uint64_t, unsigned> failures_;  // by split
   std::vector<double> ms_per_weight_;      // of finished sorts

@@ -1,0 +1,13 @@
+# A node that could open no file for a second failed a shared job
+
+Found by a tester, a model.
+
+**How it showed.** One node ran out of descriptors just after its sort, and the job failed with "Too many open files".
+
+**Cause.** The leader asked the node to sync its runs, and asked again every 100 ms. The sixth failure failed the job. The first guess, that the owners of ranges were counting their failed pulls, was wrong: the logs showed only syncs.
+
+**Fix.** A sync that fails for a reason other than the disk is tried again after 0.5 s, then twice as long each time up to 32 s, for the job's patience. If it keeps failing, recovery files take the place of those runs, as they do for a sync that hangs. `ENFILE` and `ENOMEM` take the same path.
+
+**Test.** The cases `lack-of-descriptors-fails-job` and `lasting-lack-of-descriptors-fails-job`.
+
+**Cost.** If more than a quarter of the nodes stay short, the job fails only after `--patience`.
