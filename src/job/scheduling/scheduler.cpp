@@ -503,6 +503,10 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
       if (work.is_attempt && outcome.culprit != kNoNode) full_origin_ = outcome.culprit;
     }
     if (work.is_attempt) {
+      // An origin that keeps failing, as for lack of descriptors, is of no more use than a full one.
+      if (outcome.error->fault() == Fault::kFailed && job_.world.up(outcome.culprit) &&
+          outcome.culprit == range.failed_on)
+        full_origin_ = outcome.culprit;
       range.failed_on = outcome.culprit == kNoNode ? work.node : outcome.culprit;
       range.failed_on_disk = outcome.error->fault() == Fault::kDisk;
       next_listing_ms_ = 0;
