@@ -11,8 +11,6 @@ Giving every inherited upload its patience would have blocked a table for ten mi
 
 **Cost.** Two new requests. An upload dials the keepers first, and waits for two answers or half a second of silence.
 
-**Left.** If every keeper restarts during the pause, no connection is left to tell by, and the upload still yields after 7 s. The case `rolling-restart-drops-paused-upload` is expected to fail.
-And a client whose machine loses power looks like one that is cut off, now to a new leader too, so its retry waits for `--patience` or `job cancel`. A tester found that, and `power-loss-of-leader-and-client-holds-retry` is expected to fail.
-Undoing the fix would trade that wait for a failed upload.
+**Left.** It left two gaps, both since closed: [a restart of every keeper](restarts-drop-paused-load.md) during the pause, and [a client that loses power](power-loss-of-leader-and-client-holds-retry.md).
 
 **Tests.** The cases `new-leader-drops-paused-upload` and, for the other side, `killed-upload-and-leader`.

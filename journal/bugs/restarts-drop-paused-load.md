@@ -1,9 +1,16 @@
-# A rolling restart and a drain fail a paused upload
+# A rolling restart failed a paused upload
 
-Found by a tester, a model, that tried the fix for a killed upload that held up a drain, which caused it. **It is open.** The upload fails with "the client went away", and commits nothing.
+Found by testers, models, that tried the fixes for a paused client's new leader and for a killed upload that held up a drain.
 
-**Cause.** Once every keeper has restarted, none has the client's connection, so a paused client looks like a killed one. `JobQueue::is_abandoned` gives up such a load after 30 s if it is in the way of a drain, or holds a base that was replaced.
+**How it showed.** All keepers were restarted in turn while a client was paused. If another job waited for the table, or a drain for the chunks, the upload failed with "the client went away".
 
-**Not tried.** Waiting for it brings back a drain that stands for all of a dead client's `--patience`, with the case `killed-upload-and-restart-hold-drain`. A drain that moves an open upload's chunks would serve both.
+**Cause.** Once every keeper has restarted, none has the client's connection, so a paused client looks like a killed one.
 
-**Test.** The case `restarts-drop-paused-load`, marked. It depends on timing, so it can miss.
+**Fix.** The leader writes into the job's record that the client is connected, if it has been silent for 7 s, or since before a keeper's restart or the leader's own election. It takes that back once the client is heard, or seen to hang up. A later leader counts the record as it does a keeper's connection.
+To record every connected client was rejected: after a power cut that takes a whole cluster and its client, the retry would wait for all of `--patience`.
+
+**Left.** [All keepers at once](blackout-drops-paused-upload.md).
+
+**Test.** The cases `rolling-restart-drops-paused-upload` and `restarts-drop-paused-load`. For the other side, `killed-upload-and-restart-hold-drain` and `killed-paused-upload-holds-retry`.
+
+**Cost.** Up to two writes of the catalogue for each such silence. A paused client that is killed after all keepers have restarted has no connection left to close, so its table waits for `--patience` or `job cancel`.

@@ -179,7 +179,7 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
     case pb::Request::kBeginLoad:
       return answer([&] {
         const pb::Accepted accepted = jobs_.begin_load(request.begin_load());
-        jobs_.hear_loader(request.begin_load().job(), call, request.begin_load().spec().input());
+        jobs_.hear_loader(request.begin_load().job(), call);
         return accepted;
       });
     case pb::Request::kCommitLoad:

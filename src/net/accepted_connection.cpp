@@ -3,11 +3,16 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include <climits>
+
+#include "net/keep_probing.h"
+
 namespace prefixsort {
 namespace {
 
 constexpr int kShortLimitMs = 5'000;
 constexpr int64_t kProbeGapMs = 1'000;
+constexpr int64_t kWatchedProbeGapMs = 12'000;
 
 class ServedRequest final : public Incoming {
  public:
@@ -50,12 +55,22 @@ class AcceptedConnection final : public Connection {
     const bool is_hurried = is_owed && context().options.lacks_reply_room();
     if (is_hurried && has_missed_ping(now_ms)) return close("it answers no ping", Outage::kSilence);
     if (!is_hurried) pinged_ms_.reset();
-    if (std::exchange(is_hurried_, is_hurried) == is_hurried) return;
-    limit_silence(socket(), is_hurried ? kShortLimitMs : kSilenceLimitMs);
-    probe_path(socket(), is_hurried ? kProbeGapMs : kIdleProbeGapMs);
+    if (std::exchange(is_hurried_, is_hurried) != is_hurried) tune();
+  }
+
+  void keep_probing(int limit_ms) {
+    if (closed() || limit_ms <= silence_limit_ms_) return;
+    silence_limit_ms_ = limit_ms;
+    probe_gap_ms_ = kWatchedProbeGapMs;
+    tune();
   }
 
  private:
+  void tune() {
+    limit_silence(socket(), is_hurried_ ? kShortLimitMs : silence_limit_ms_);
+    probe_path(socket(), is_hurried_ ? kProbeGapMs : probe_gap_ms_);
+  }
+
   bool is_idle() const override { return Connection::is_idle() && !serves_client(); }
   Charge charge_of(const Frame& header) override { return header.charge; }
 
@@ -89,6 +104,8 @@ class AcceptedConnection final : public Connection {
 
   size_t unanswered_ = 0;
   bool is_hurried_ = false;
+  int silence_limit_ms_ = kSilenceLimitMs;  // both unless it is hurried
+  int64_t probe_gap_ms_ = kIdleProbeGapMs;
   std::optional<int64_t> pinged_ms_;  // until anything comes
   int64_t next_ping_ms_ = 0;
 };
@@ -97,6 +114,13 @@ class AcceptedConnection final : public Connection {
 
 void serve_connection(NetworkContext& context, Socket socket) {
   std::make_shared<AcceptedConnection>(context, std::move(socket))->start();
+}
+
+void keep_probing(const Incoming& call, uint64_t limit_ms) {
+  const auto held = std::static_pointer_cast<const Connection>(call.connection.lock());
+  if (const auto accepted =
+          std::dynamic_pointer_cast<AcceptedConnection>(std::const_pointer_cast<Connection>(held)))
+    accepted->keep_probing(static_cast<int>(std::min<uint64_t>(limit_ms, INT_MAX)));
 }
 
 std::shared_ptr<Incoming> make_incoming(Peer from, Charge charge, std::weak_ptr<const void> connection,

@@ -101,6 +101,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
     return accepted(earlier);
   pb::JobRecord record = new_record(job);
   record.set_loading_for(request.spec().table());
+  if (record.loading_for().empty()) record.set_loading_dataset(request.spec().input());
   record.set_is_append(request.spec().has_append());
   *record.mutable_loader_patience() = request.patience();
   if (record.is_append()) {
@@ -172,8 +173,10 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
 
 void JobQueue::fail_load(const pb::FailLoad& request) {
   constexpr size_t kMaxErrorBytes = 4096;
-  if (loading_.contains(request.job()))
-    end_unstarted(request.job(), pb::JOB_FAILED, request.error().substr(0, kMaxErrorBytes));
+  if (!loading_.contains(request.job())) return;
+  end_unstarted(request.job(), pb::JOB_FAILED, request.error().substr(0, kMaxErrorBytes));
+  if (request.error().find(describe_errno(ENOSPC)) == std::string::npos) return;
+  for (auto& [job, loader] : loaders_) loader.holds_needed_room = true;
 }
 
 void JobQueue::fail_loads(const std::string& error) {

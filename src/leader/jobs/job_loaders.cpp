@@ -9,6 +9,9 @@
 namespace prefixsort {
 namespace {
 
+// By then a client has renewed its pin, even if it had to dial again.
+constexpr int64_t kOverdueMs = kPinRenewalMs + 2'000;
+
 // Whether it is a kept version of the table, or part of any dataset.
 bool is_named(const Records& records, const std::string& table, uint64_t job) {
   const pb::Table kept = records.table_or_empty(table);
@@ -20,11 +23,22 @@ bool is_named(const Records& records, const std::string& table, uint64_t job) {
 
 }  // namespace
 
-void JobQueue::hear_loader(uint64_t job, const Call& call, std::string dataset) {
-  if (!loading_.contains(job)) return;
-  Loader& loader = loaders_[job];
-  if (dataset.empty()) dataset = loader.dataset;
-  loader = {.contact = {call->connection, context_.host.steady_ms()}, .dataset = std::move(dataset)};
+void JobQueue::hear_loader(uint64_t job, const Call& call) {
+  if (loading_.contains(job)) loaders_[job] = {.contact = {call->connection, context_.host.steady_ms()}};
+}
+
+void JobQueue::watch_loader(uint64_t load, int64_t now_ms) {
+  Loader& loader = loaders_.try_emplace(load, Loader{{{}, now_ms}, true}).first->second;
+  if (!loader.is_inherited) loader.contact.look(now_ms);
+  // Only the keepers probe a connection that stays silent.
+  const bool is_unknown = loader.is_inherited || (!loader.has_hung_up() && !tables_.pinned(load));
+  if (is_unknown && now_ms >= loader.next_inquiry_ms) {
+    loader.next_inquiry_ms = now_ms + heartbeat_ms(1);
+    inquire_after(load);
+  }
+  if (is_abandoned(load, now_ms))
+    return end_unstarted(load, pb::JOB_FAILED, "the client went away while it was loading");
+  record_connection(load, now_ms);
 }
 
 void JobQueue::inquire_after(uint64_t load) {
@@ -42,18 +56,45 @@ void JobQueue::inquire_after(uint64_t load) {
   }
 }
 
-// Of a later upload, which may be its retry and need its room, of a drain, or of freeing a base that has been
-// removed or replaced.
+// A silent client dials nobody, so each restart of a keeper ends one of the connections that show it to live.
+// The job's record takes their place, until the client is heard or seen to hang up. It is not kept for a
+// client that speaks, since then a retry would wait out the patience of one that died with all keepers.
+void JobQueue::record_connection(uint64_t load, int64_t now_ms) {
+  const Loader& loader = loaders_.at(load);
+  const pb::JobRecord& record = context_.records.job(load);
+  const auto has_restarted = [&](NodeId keeper) {
+    return context_.world.up(keeper) && context_.world.nodes[keeper].born_ms > loader.contact.heard_ms;
+  };
+  const bool is_due = loader.is_inherited
+                          ? loader.seen_connected || record.loader_was_connected()
+                          : now_ms - loader.contact.heard_ms >= kOverdueMs ||
+                                std::ranges::any_of(context_.host.cluster->keepers, has_restarted);
+  const bool was_connected = is_due && !loader.has_hung_up() && !record.loader_patience().yields();
+  if (was_connected == record.loader_was_connected()) return;
+  pb::JobRecord changed = record;
+  changed.set_loader_was_connected(was_connected);
+  try {
+    context_.records.write(Records::Change().put_job(changed), {load, Counter::kLoad});
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDisk) throw;
+    context_.records.amend(Records::Change().put_job(changed));  // full disks must not end the term
+  }
+}
+
+// Of a later upload, which may be its retry and need its room, of one that has failed for lack of room, of a
+// drain, or of freeing a base that has been removed or replaced.
 bool JobQueue::is_in_the_way(uint64_t load) const {
+  if (loaders_.at(load).holds_needed_room) return true;
   const pb::JobRecord& record = context_.records.job(load);
   if (record.offered_base() != 0 && !is_named(context_.records, record.loading_for(), record.offered_base()))
     return true;
-  const std::string& dataset = loaders_.at(load).dataset;
   const auto is_behind = [&](uint64_t other) {
     const pb::JobRecord& later = context_.records.job(other);
     if (later.sequence() <= record.sequence()) return false;
     if (!table_of(record).empty()) return table_of(later) == table_of(record);
-    return !dataset.empty() && loaders_.contains(other) && loaders_.at(other).dataset == dataset;
+    // Release 0.8.0 recorded no name.
+    return table_of(later).empty() &&
+           (record.loading_dataset().empty() || record.loading_dataset() == later.loading_dataset());
   };
   const auto is_on_drained_node = [&](const auto& chunk) {
     return std::ranges::any_of(chunk.second, [&](NodeId node) { return context_.world.nodes[node].drained; });
@@ -66,17 +107,17 @@ bool JobQueue::is_in_the_way(uint64_t load) const {
 // unless a firewall rejects it. So it gets its patience if nothing waits for it. A client that is only silent
 // may be paused or cut off, and gets its patience anyway.
 bool JobQueue::is_abandoned(uint64_t load, int64_t now_ms) const {
-  constexpr int64_t kRedialMs = 2'000;
   const Loader& loader = loaders_.at(load);
-  const pb::LoaderPatience& patience = context_.records.job(load).loader_patience();
+  const pb::JobRecord& record = context_.records.job(load);
+  const pb::LoaderPatience& patience = record.loader_patience();
   const int64_t silent_ms = now_ms - loader.contact.heard_ms;
   const bool has_lapsed = !tables_.pinned(load);
   if (has_lapsed && std::cmp_greater_equal(silent_ms, patience.ms())) return true;
-  const bool has_hung_up = loader.contact.has_hung_up || loader.seen_hung_up;
-  if (has_lapsed && has_hung_up && patience.yields()) return true;
+  if (has_lapsed && loader.has_hung_up() && patience.yields()) return true;
   // A keeper that is cut off from the client would not see it go, so one that has seen that decides.
-  const bool is_connected = !has_hung_up && (!loader.is_inherited || loader.seen_connected);
-  const bool seems_dead = !is_connected && silent_ms >= kPinRenewalMs + kRedialMs;
+  const bool is_connected = !loader.has_hung_up() &&
+                            (!loader.is_inherited || loader.seen_connected || record.loader_was_connected());
+  const bool seems_dead = !is_connected && silent_ms >= kOverdueMs;
   if (seems_dead && has_lapsed && is_in_the_way(load)) return true;
   if (!seems_dead && !(has_lapsed && patience.yields())) return false;
   return std::ranges::any_of(open_, [&](const Open& open) {

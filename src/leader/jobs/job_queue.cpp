@@ -163,17 +163,7 @@ void JobQueue::advance(int64_t now_ms) {
     if (open.run) open.run->advance(now_ms);
   }
   inform_registry();
-  for (const uint64_t job : std::set(loading_)) {
-    Loader& loader = loaders_.try_emplace(job, Loader{{{}, now_ms}, true}).first->second;
-    if (!loader.is_inherited) {
-      loader.contact.look(now_ms);
-    } else if (now_ms >= loader.next_inquiry_ms) {
-      loader.next_inquiry_ms = now_ms + heartbeat_ms(1);
-      inquire_after(job);
-    }
-    if (is_abandoned(job, now_ms))
-      end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
-  }
+  for (const uint64_t job : std::set(loading_)) watch_loader(job, now_ms);
   std::erase_if(loaders_, [&](const auto& loader) { return !loading_.contains(loader.first); });
   std::erase_if(load_checks_, [&](const auto& checks) { return !loading_.contains(checks.first); });
   for (auto& [job, checks] : load_checks_) checks.advance();

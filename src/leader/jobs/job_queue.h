@@ -30,7 +30,7 @@ class JobQueue {
 
   pb::Accepted begin_load(const pb::BeginLoad& request);
   // Any call of a loading client shows that it lives.
-  void hear_loader(uint64_t job, const Call& call, std::string dataset = {});
+  void hear_loader(uint64_t job, const Call& call);
   // Keeps what is offered for as long as the load lasts, whose client may be paused. Returns the offer.
   pb::BaseFiles keep_base(uint64_t load, pb::BaseFiles offer);
   void commit_load(const pb::CommitLoad& request, const Call& call);
@@ -57,17 +57,21 @@ class JobQueue {
   };
 
   struct Loader {
+    bool has_hung_up() const { return contact.has_hung_up || seen_hung_up; }
+
     LoaderContact contact;
-    bool is_inherited = false;  // this leader has not heard it, and so asks the keepers
+    bool is_inherited = false;  // this leader has not heard it
     int64_t next_inquiry_ms = 0;
     bool seen_connected = false;
     bool seen_hung_up = false;
-    std::string dataset;  // if it loads one, and began under this leader
+    bool holds_needed_room = false;  // another load has failed for lack of it
   };
 
   void inform_registry();
   pb::Accepted accept(const pb::Submit& request);
+  void watch_loader(uint64_t load, int64_t now_ms);
   void inquire_after(uint64_t load);
+  void record_connection(uint64_t load, int64_t now_ms);
   bool is_in_the_way(uint64_t load) const;
   bool is_abandoned(uint64_t load, int64_t now_ms) const;
   pb::JobRecord new_record(uint64_t job);

@@ -11,14 +11,15 @@ namespace prefixsort {
 // Tells a new leader which uploading clients are still connected to this node. Thread-safe.
 class LoaderWitness {
  public:
-  void hear(const pb::ShowLoader& request, const Incoming& call);
+  void hear(const pb::ShowLoader& request, const Incoming& call);  // on the network's thread
   void look();
   pb::LoaderSighting find(uint64_t job);
 
  private:
   struct Loader {
     LoaderContact contact;
-    uint64_t patience_ms = 0;
+    uint64_t kept_ms = 0;  // how long it may be silent before it is forgotten
+    int64_t last_open_ms = 0;
   };
 
   std::mutex mutex_;
