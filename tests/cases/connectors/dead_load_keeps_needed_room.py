@@ -1,5 +1,5 @@
-"""As `new_leader_keeps_dead_load`, but the leader stays, and the next load is of another dataset. Once that has
-failed for lack of room, the dead one must give way. In the control, it is of the same dataset."""
+"""As `new_leader_keeps_dead_load`, but the leader stays, and the next load is of another dataset. Once that
+has failed for lack of room, the dead one must give way. In the control, it is of the same dataset."""
 
 from cases.connectors import new_leader_keeps_dead_load
 

@@ -1,5 +1,5 @@
-"""An uploading client's machine loses power, so nothing closes its connections, and is back 35 s later with no
-memory of them. The night is submitted again, and must not wait for the dead client's patience. In the
+"""An uploading client's machine loses power, so nothing closes its connections, and is back 35 s later with
+no memory of them. The night is submitted again, and must not wait for the dead client's patience. In the
 control, the client is killed with the link up."""
 
 import subprocess
