@@ -139,9 +139,10 @@ std::vector<NodeId> ClockWitnesses::choose(const ClusterFile& cluster) {
     if (!cluster.nodes[node].drained) add(node);
   }
   std::ranges::for_each(cluster.keepers, add);
-  std::ranges::stable_sort(chosen, {}, [&, now_ms = steady_ms()](NodeId node) {
+  std::ranges::sort(chosen, {}, [&, order = chosen, now_ms = steady_ms()](NodeId node) {
     const Witness& witness = witnesses_[node];
-    return std::pair(witness.late_until_ms > now_ms, witness.incarnation == 0);
+    const auto place = std::ranges::find(order, node) - order.begin();
+    return std::tuple(witness.late_until_ms > now_ms, witness.incarnation == 0, place);
   });
   return chosen;
 }
