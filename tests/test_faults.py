@@ -23,6 +23,8 @@ CASES_BY_SUBJECT = {
     "nights_under_faults": "night_one_copy_rewritten night_blackout_merge night_base_removed",
     "models": "modelled_capture_spread_1 modelled_capture_rot modelled_page_spread_0",
     "backups": "backup_4600",
+    "leases": "leased_rolling_restart leased_cut_pair leased_pause_node leased_leader_kill_node",
+    "tokens_views": "token_follower_cannot_be_dialled token_leader_pause_machine view_leader_kill_machine",
     "diffs": "diff_kill_machine",
     "restarts": "unsynced_",
     "jobs_at_once": "unlike_jobs_calm",
