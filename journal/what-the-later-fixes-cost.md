@@ -73,6 +73,16 @@ These ran on 35fafc29, which has the [second clock](bugs/frozen-vm-serves-stale-
 
 A cluster answers 33 to 45% fewer look-ups a second. This is on loopback, so a real network adds its own round trip.
 
+Holders' replies now carry the clock. That was timed only on a machine at a load of 70 to 130, so the table has microseconds of the nodes' CPU for each look-up, and no rates. It had 300M of input, `--nodes 8 --memory 128M --seconds 3`, and one more run with `zipf=0`.
+
+| Traffic | 0.8.0 | A call for each batch | The clock in replies |
+|---|---|---|---|
+| Even, `/keys` | 251, 243 | 354, 326 | 256, 266 |
+| Zipf's law, `/keys` | 187, 168 | 311, 287 | 251, 239 |
+| Zipf's law, `/cdx` | 205, 197 | 325, 288 | 304, 262 |
+
+So a look-up that calls a holder costs about what it did. One that a node answers from its own copy or its popular pages still needs a round trip after it has come, since nothing else can show that the machine has stood still. With 8M on four nodes, `/keys` took 108 to 126 in 0.8.0, 163 to 197 with a call for each batch, and 151 to 164 now.
+
 ## Not timed
 
 S3, `verify`, repairs, moves, changes of the cluster, and `--local` nights with many files.
