@@ -2,6 +2,8 @@
 
 import base64
 import json
+import random
+import re
 from urllib.parse import quote_plus, urlencode
 from xml.etree import ElementTree
 
@@ -178,3 +180,44 @@ def test_the_last_line_of_a_record_replaces_the_others_unless_the_token_only_app
 def test_a_posted_key_keeps_a_body_that_is_no_form(collection):
     collection.post("org,other)/?__wb_post_data=eyj9 2022 http://other.org/ text/html 200 D - - 1 7 a.gz\n")
     assert collection.query(url="other.org/*", fl="urlkey") == "org,other)/?__wb_post_data=eyj9\n"
+
+
+def odd_capture(rng):
+    """Few values for each field, so that many lines differ in just one."""
+    key = rng.choice(["org,a)/", "org,a)/", "org,a)/?__wb_method=post&x=1", "org,a)/Own"])
+    start = f"{key} {rng.choice(['20200101000000', '20200101000000123', '2020'])}"
+    mime, digest = rng.choice(["text/html", "text/html; a=b", "-"]), rng.choice(["", "sha1:"]) + DIGEST
+    offset, file = rng.choice(["1", "2", "-"]), rng.choice(["a.gz", "b.gz", "my c.gz"])
+    fields = {"url": "http://a.org/", "mime": mime, "digest": digest, "offset": offset, "filename": file}
+    file = file.replace(" ", "-")  # or no query would give the line
+    tail = rng.choice([f"- - 9 {offset} {file}", f"- {offset} {file}", f"{rng.randrange(2)}"])
+    return rng.choice(
+        [
+            f"{start} http://a.org/ {mime} 200 {digest} {tail}",
+            f"{start} {json.dumps({name: value for name, value in fields.items() if value != '-'})}",
+        ]
+    )
+
+
+@pytest.mark.parametrize("suffix", ["/delete", "/delete?recanonicalize=0"])
+def test_an_answered_line_deletes_its_capture_and_no_other(shared_cluster, tmp_path, suffix):
+    rng = random.Random(suffix)
+    lines = {odd_capture(rng) for _ in range(150)}
+    shared_cluster.run("submit", tmp_path.name, stdin="\n".join(lines).encode())
+    collection = Collection(shared_cluster, tmp_path.name)
+
+    def capture_of(line):
+        """Unless its key is taken as given, a line also names the one that a post of it would store."""
+        key, time, rest = line.split(" ", 2)
+        key = key.removesuffix("Own") if suffix == "/delete" else key
+        record = re.search(r" \d (a|b|my.c)\.gz$", rest)
+        return key, time, record[0] if record else rest
+
+    left = collection.query(url="a.org/*").splitlines()
+    for _ in range(20):
+        line = rng.choice(left)
+        collection.post(line + "\n", suffix)
+        before, left = left, collection.query(url="a.org/*").splitlines()
+        assert line not in left and set(left) <= set(before)
+        for gone in set(before) - set(left) - {line}:
+            assert capture_of(gone) == capture_of(line), (line, gone)

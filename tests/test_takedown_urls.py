@@ -1,5 +1,7 @@
 """`takedown add --url` makes the prefixes itself, and says how many keys they hide."""
 
+import random
+
 import pytest
 from http_client import Api
 from sorted_keys import submit
@@ -77,3 +79,60 @@ def test_a_numbered_www_hides_no_neighbours_under_a_suffix_of_two_labels(shared_
     submit(shared_cluster, "co-uk", keys=lines)
     shared_cluster.run("takedown", "add", "co-uk", "--url", "*.www4711.co.uk")
     assert shared_cluster.run("cat", "co-uk").stdout.splitlines() == lines[:1]
+
+
+def posts(rng, count):
+    """{line: its URL}, for captures of a few forms, some of whose URLs have a query."""
+    lines = {}
+    for _ in range(count):
+        path, query = f"/f{rng.randrange(8)}", rng.choice(["", "id=7", "id=70", "id=7&z=1"])
+        body = [f"{rng.choice(['__a', 'b', 'q'])}={rng.randrange(10**9)}", "__wb_method=post"]
+        key = "&".join(sorted(body + query.split("&") * bool(query)))
+        url = f"http://a.org{path}?{query}".rstrip("?")
+        line = rng.choice(["{} 2014 {} m 200 D 9", '{} 2014 {{"url": "{}"}}'])
+        lines[line.format(f"org,a){path}?{key}", url).encode()] = url
+    return lines
+
+
+def test_a_urls_posts_are_hidden_on_every_route_and_left_out_by_later_nights(make_cluster, tmp_path):
+    (root := tmp_path / "files").mkdir()
+    cluster = make_cluster(options=["--input-root", root, "--output-root", root])
+    rng = random.Random(1)
+    urls = posts(rng, 20_000)
+    taken = ["http://a.org/f1", "http://a.org/f3?id=7", "http://a.org/f7?id=70"]
+    (root / "0").write_bytes(b"\n".join(urls))
+    cluster.run("submit", "t", root / "0", "--part-size", "100K")
+    cluster.run("view", "create", "v", "t")
+
+    def shown():
+        return sorted(line for line, url in urls.items() if url not in taken)
+
+    def read(*words):
+        return cluster.run(*words).stdout.splitlines()
+
+    api = Api(cluster, 1)
+    added = api.call("POST", "/v1/tables/t/takedowns", {"urls": taken}, status=201)
+    assert added["hidden_keys"] == len(urls) - len(shown()) > 1000
+    for name in "tv":
+        assert read("cat", name) == shown() == api.get(f"/v1/tables/{name}/cdx?url=a.org/*").splitlines()
+        for prefix in "org,a)/f3", "org,a)/f3?__wb_method=post&id", "org,a)/f1?__a=5":
+            wanted = [line for line in shown() if line.startswith(prefix.encode())]
+            assert read("cat", name, "--prefix", prefix) == wanted
+        cluster.run("export", name, root / name, "--shared", "--parts=5", "--format", "text")
+        parts = sorted((root / name).glob("part*"))
+        assert b"".join(part.read_bytes() for part in parts).splitlines() == shown()
+
+    cluster.run("backup", "t", root / "backup")
+    cluster.run("restore", "restored", root / "backup")
+    assert read("cat", "restored") == shown()
+    cluster.run("takedown", "lift", "restored", "1")
+    assert read("cat", "restored") == sorted(urls)
+
+    before = set(shown())
+    (root / "1").write_bytes(b"\n".join(more := posts(rng, 500)))
+    urls |= more
+    cluster.run("submit", "t", root / "0", root / "1")
+    assert read("diff", "t@1", "t") == [b"+\t" + line for line in shown() if line not in before]
+    assert read("cat", "t") == shown() and api.get("/v1/tables/t")["keys"] == len(shown())
+    cluster.run("submit", "t", root / "0", root / "1", "--from-scratch")
+    assert read("cat", "t") == shown() and api.get("/v1/tables/t")["keys"] == len(shown())
