@@ -15,11 +15,13 @@ uint64_t changed_keys(Layers stack, size_t at) { return stack[at].own_keys + rem
 
 // The lowest delta that is *ripe* for flattening, or the stack's size. Up to it, a third of the base has been
 // added or an eighth removed, so many times over. Added keys take little more room in deltas than in a base.
+// Or any key has been removed from a base that is so many weeks old, since that key should leave the disk.
 size_t first_ripe(Layers stack, uint64_t times = 1) {
   uint64_t changed = 0;
   for (size_t at = 1; at < stack.size(); ++at) {
     changed += (3 * stack[at].own_keys) + (8 * removed_keys(stack, at));
     const bool rests_on_old = at > 1 && std::ranges::any_of(stack.first(at), &LayerFigures::is_old);
+    if (stack[0].age_weeks >= times && removed_keys(stack, at) > 0) return at;
     // One large night has cost no merges, so it can pay for an earlier rewrite.
     if (std::max(changed, 5 * stack[at].own_keys) > times * stack[0].keys || rests_on_old) return at;
   }

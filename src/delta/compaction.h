@@ -25,6 +25,7 @@ struct LayerFigures {
   uint64_t text_bytes = 0;  // of those, in a delta
   uint64_t stored_bytes = 0;
   uint64_t cursor_bytes = 0;  // that a reader holds for a delta
+  uint64_t age_weeks = 0;     // of a base's file
 };
 using LayerStack = std::vector<LayerFigures>;
 

@@ -23,6 +23,9 @@ class CompactedRange {
   }
   uint64_t keys(uint64_t number) const { return files_.at(number).figures.keys; }
   void make_old(uint64_t number) { files_.at(number).figures.is_old = true; }
+  void pass_weeks(uint64_t weeks) {
+    for (auto& [number, file] : files_) file.figures.age_weeks += weeks;
+  }
 
   LayerStack stack(uint64_t number) const {
     const Held& file = files_.at(number);
@@ -105,6 +108,26 @@ TEST(Compaction, TinyCommitsLeaveFewLayers) {
     range.kept = {range.add(commit, 1 + (commit * commit % 11))};
     range.compact();
     ASSERT_LE(range.stack(commit + 1).size() - 1, 6);
+  }
+}
+
+TEST(Compaction, OneRemovedKeyLeavesOnceItsBaseIsAWeekOldAndNoVersionHasIt) {
+  for (const size_t keep : {1, 2, 30}) {
+    SCOPED_TRACE(keep);
+    CompactedRange range(10'000'000);
+    uint64_t last = 0;
+    for (uint64_t night = 1; night <= 100; ++night) {
+      last = range.add(last, 30'000, night == 1 ? 1 : 0);
+      if (range.kept.size() > keep) range.kept.pop_front();
+      if (night % 7 == 0) range.pass_weeks(1);
+      range.compact();
+      if (night < 7) {
+        ASSERT_EQ(range.stack(last)[0].keys, 10'000'000);
+      }
+      if (night < 8 + keep) continue;
+      for (const uint64_t version : range.kept) ASSERT_NE(range.stack(version)[0].keys, 10'000'000);
+    }
+    EXPECT_LT(range.stack(last)[0].keys, 10'300'000);  // no later rewrite has followed for its sake
   }
 }
 

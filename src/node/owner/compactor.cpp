@@ -218,7 +218,8 @@ bool Compactor::pass() {
   failed_passes_ = has_failed ? failed_passes_ + 1 : 0;
   const int64_t pause_ms =
       std::max(int64_t{1000} << std::min(failed_passes_, 5U), 20 * (steady_ms() - began_ms));
-  retry_ms_ = has_failed ? steady_ms() + pause_ms : INT64_MAX;
+  constexpr int64_t kHourMs = 3'600'000;  // a base also comes due by its age
+  retry_ms_ = steady_ms() + (has_failed ? pause_ms : kHourMs);
   return false;
 }
 

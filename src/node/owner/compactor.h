@@ -18,7 +18,7 @@ class Compactor {
  public:
   explicit Compactor(NodeContext& node) : node_(node) {}
 
-  // Starts a pass over the store, if that has changed since the last one, or failed work is due again.
+  // Starts a pass over the store, if that has changed since the last one, or work may have come due.
   void step();
 
  private:

@@ -9,6 +9,7 @@
 #include "exchange/recovery/recovery_file.h"
 #include "format/record_file.h"
 #include "load/chunk_file.h"
+#include "node/store/check_log.h"
 
 namespace prefixsort {
 namespace {
@@ -43,6 +44,8 @@ Content content_of(const KeyFile& keys, const Path& path, uint64_t bytes, const 
         info.segment().kept().keys() + SpanReader(keys, kEnd).removed_below(kEnd) - keys.keys();
   }
   if (name.kind() == pb::KIND_SEGMENT) content.figures = figures_of(keys, info.segment());
+  if (name.kind() == pb::KIND_SEGMENT && !info.segment().has_parent())
+    content.written_unix_ms = InodeStatus::of({&path, 1}).written_unix_ms;
   content.others_bytes = bytes - keys.bytes();
   if (content.others_bytes > 0 && keys.is_indexed())
     content.others_bytes += keys.index().file().model_slot().bytes;

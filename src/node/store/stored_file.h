@@ -35,12 +35,13 @@ struct RunsMark {
 
 struct Content {
   pb::FileInfo info;
-  RunsMark runs;                         // of a source
-  bool are_runs_read = false;            // their keys have added up to the source's totals
-  LayerFigures figures;                  // of a segment
-  uint64_t others_bytes = 0;             // in its bundle
-  uint64_t parent_keys = 0;              // of a delta
-  std::optional<uint64_t> wrong_parent;  // the digest of one with which its keys did not add up
+  RunsMark runs;                           // of a source
+  bool are_runs_read = false;              // their keys have added up to the source's totals
+  LayerFigures figures;                    // of a segment
+  std::optional<int64_t> written_unix_ms;  // of a segment that is no delta
+  uint64_t others_bytes = 0;               // in its bundle
+  uint64_t parent_keys = 0;                // of a delta
+  std::optional<uint64_t> wrong_parent;    // the digest of one with which its keys did not add up
 
   // Whether only reading them can show that the runs are this source's.
   bool has_unproven_runs() const;
