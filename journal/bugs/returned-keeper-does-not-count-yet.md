@@ -49,4 +49,9 @@ In the one failure, the leader gave up its link to the *other* required keeper j
 
 The window [cannot be closed](../dead-links.md#a-relay-that-fails-once-the-link-is-back), since only the required keepers may end the record. The case `returned-keeper-does-not-count-yet` forces that order, and still fails.
 
+For that order no fix exists. Let A and B be required, and C be frozen with its clock. In one history B is paused at a moment t, and C resumes. In the other, A and B confirm a write after t, A returns to a snapshot of t with its memory, B is paused, and C resumes.
+A and C have the same state and get the same messages in both. If they serve in the first, they lose that write in the second, after one machine's return in time. Only the time after C has reached both others can still be shortened.
+
+To record a keeper as out only after a minute would spare short cuts this window. But for that minute the other two could not restart by themselves, which three machines promise, and `test_three_machines_that_lost_one_go_on_and_restart` demands. So it was not built.
+
 `leased_leader_cut_off_on_three` has since failed with the same signs, in its one run at 267f4d88. After a cut of 8.2 s, the old leader took 5 s to show as up, and was still behind then. The new leader was cut off 1.0 s later.

@@ -1,0 +1,12 @@
+# A slow link to etcd's leader costs a sound leader its office
+
+Seen once in 45 runs of a fault scenario, and then shown by a model. **It is open.** Nothing is lost.
+
+**How it showed.** Another program filled the link of the machine whose member led etcd, over about 20 s. The cluster's leader, on another machine, lost office in three runs of three. etcd had then elected another member, and a commit succeeded.
+A link that filled at once, or within 10 s, cost no office, in one run each.
+
+**Cause,** by reading. Every renewal of the lease goes to etcd's leader, whichever member is asked, and has 2 s. While the delay grows slowly, that member's heartbeats still come evenly, so the others see no reason to elect.
+
+**Not tried.** The member could hand etcd's leadership over when its own reads grow slow. It cannot easily tell its own link from a load on all, where that would add elections. A longer lease would make every real failure last longer.
+
+**Test.** The case `slow-etcd-link-deposes-leader`, which is expected to fail.
