@@ -10,7 +10,7 @@ Found by a tester, a model.
 
 **A second cause.** The case still failed in 5 of 150 runs. A starting etcd cuts its log short and allocates it again, and exits if another process has taken a block meanwhile. A member's reserve covers that, but was first taken four seconds after its first start, and the case stops the cluster sooner. Taking all of it as soon as the member serves gave 0 of 200, but left three members on a disk of 500 MB no room for a job. So 4 MiB are taken then: 0 of 120. The rest filled that disk four seconds later, so it is taken only while 64 MiB stay free (`rm_works_on_full_disks_once_etcd_has_its_reserve`).
 
-**Left.** A file system that copies on write needs a new block even so, and so does the first start after 0.6.0 stopped the cluster. Neither was tried.
+**Later.** The first start after 0.6.0 has no spare files: see [full-disk-stops-first-up](full-disk-stops-first-up.md).
 
 **Test.** The case `full-disk-stops-cluster-up`, which failed before.
 

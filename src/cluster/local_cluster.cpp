@@ -55,7 +55,7 @@ Started ensure_running(const ClusterFile& cluster, const std::string& command, c
       {std::filesystem::read_symlink("/proc/self/exe"), command, "--cluster", cluster.path, option, name},
       log);
   try {
-    process.save(pid_file);
+    save_pid(cluster, process, pid_file);
   } catch (const std::exception&) {
     end_processes({process});  // or `cluster down` could not find it
     throw;

@@ -2,6 +2,8 @@
 
 #include "base/error.h"
 #include "catalog/config/cluster_file.h"
+#include "catalog/keepers/keeper.h"
+#include "cluster/process.h"
 
 namespace prefixsort {
 
@@ -19,6 +21,12 @@ inline Path etcd_pid_file(const ClusterFile& cluster, size_t member) {
 // Of the `prefixsort etcd` process that looks after the member.
 inline Path supervisor_pid_file(const ClusterFile& cluster, size_t member) {
   return pid_folder(cluster) / ("supervisor-" + cluster.etcd[member].machine + ".pid");
+}
+
+// `rm` must work on a full disk, so a start may draw on a keeper's reserve.
+inline void save_pid(const ClusterFile& cluster, const Process& process, const Path& pid_file) {
+  const Reserve reserve = Keeper::reserve_of(cluster.nodes.at(cluster.keepers.at(0)).dir / "catalog");
+  reserve.draw_for([&] { process.save(pid_file); });
 }
 
 }  // namespace prefixsort

@@ -167,11 +167,12 @@ void rule_out_old_root(NodeWork& work, const std::set<NodeId>& readers, const st
   pb::RootStep step;
   step.set_target(target);
   *step.mutable_recorded() = list_output_roots(work.client());
-  const auto has_target = [&](const pb::OutputRoot& root) { return target.starts_with(root.path()); };
-  if (std::ranges::none_of(step.recorded().roots(), has_target)) return;
+  // Only a node can tell which root has the target, since its name may lead through links.
+  if (step.recorded().roots().empty()) return;
   const auto reader_that = [&](bool has_root) -> RootSurvey::Filter {
     return [=](NodeId node, const pb::RootView& view) {
-      return readers.contains(node) && view.has_root() == has_root;
+      const bool is_recorded = find_record(step.recorded(), view.root()).identity() != 0;
+      return readers.contains(node) && (view.has_root() || !is_recorded) == has_root;
     };
   };
   const RootSurvey survey(work, step, reader_that(true));

@@ -160,7 +160,8 @@ class EtcdMember::Supervisor {
   End run_etcd(const EtcdSetup::Command& command) {
     const std::string authorities = read_file(cluster_.authority_file());
     EtcdRun etcd(command);
-    if (cluster_.local && exists(pid_folder(cluster_))) etcd.process().save(etcd_pid_file(cluster_, index_));
+    if (cluster_.local && exists(pid_folder(cluster_)))
+      save_pid(cluster_, etcd.process(), etcd_pid_file(cluster_, index_));
     const std::optional<int> status = watch(etcd, authorities);
     if (status && WIFSIGNALED(*status)) {
       last_end_ = fmt::format("was killed by signal {}", WTERMSIG(*status));
