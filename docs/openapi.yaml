@@ -339,7 +339,7 @@ paths:
       responses:
         "200":
           description: The backups
-          content: {application/json: {schema: {type: object, required: [table, backups], properties: {table: {type: string}, backups: {type: array, items: {$ref: "#/components/schemas/Backup"}}}}}}
+          content: {application/json: {schema: {type: object, required: [table, backups], properties: {table: {type: string}, backups: {type: array, items: {$ref: "#/components/schemas/Backup"}}, warning: {type: string, description: Empty unless this cluster has made a later backup there}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/restore:
     parameters: [{$ref: "#/components/parameters/table"}]

@@ -76,7 +76,7 @@ class Attempt {
       if (is_first) steps_.record_as_last(backup_);
       if (is_first) return result_;
     } catch (const Error& error) {
-      const pb::BackupIndex now = list_backups(client_, options_.place);
+      const pb::BackupIndex now = list_backups(client_, options_.place).index;
       if (is_in(now))
         fail(error.fault(), "backup {} was written, but may not be durable; run the command again: {}",
              backup_.number(), error.what());

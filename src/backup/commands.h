@@ -28,7 +28,13 @@ struct BackedUp {
 };
 
 BackedUp back_up(ClusterClient& client, const BackupOptions& options);
-pb::BackupIndex list_backups(ClusterClient& client, const std::string& place);
+
+struct BackupList {
+  pb::BackupIndex index;
+  std::string warning;  // if this cluster has made a later backup there
+};
+
+BackupList list_backups(ClusterClient& client, const std::string& place);
 
 struct RestoreOptions {
   // The newest backup that has both is taken. 0 stands for any.
@@ -43,6 +49,6 @@ struct RestoreOptions {
 pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const RestoreOptions& options);
 
 Json backup_json(const pb::Backup& backup);
-Json backups_json(const pb::BackupIndex& index);
+Json backups_json(const BackupList& list);
 
 }  // namespace prefixsort

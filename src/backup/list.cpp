@@ -1,11 +1,14 @@
 #include "backup/commands.h"
+#include "backup/index.h"
 #include "backup/steps.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
 
-pb::BackupIndex list_backups(ClusterClient& client, const std::string& place) {
-  return BackupSteps(client, place).find_newest();
+BackupList list_backups(ClusterClient& client, const std::string& place) {
+  BackupSteps steps(client, place);
+  const pb::BackupIndex index = steps.find_newest();
+  return {index, steps.describe_gap(newest_backup(index))};
 }
 
 Json backup_json(const pb::Backup& backup) {
@@ -19,10 +22,10 @@ Json backup_json(const pb::Backup& backup) {
           {"added_bytes", backup.added_bytes()}};
 }
 
-Json backups_json(const pb::BackupIndex& index) {
+Json backups_json(const BackupList& list) {
   Json backups = Json::array();
-  for (const pb::Backup& backup : index.backups()) backups.push_back(backup_json(backup));
-  return {{"table", index.table()}, {"backups", std::move(backups)}};
+  for (const pb::Backup& backup : list.index.backups()) backups.push_back(backup_json(backup));
+  return {{"table", list.index.table()}, {"backups", std::move(backups)}, {"warning", list.warning}};
 }
 
 }  // namespace prefixsort

@@ -25,6 +25,10 @@ bool may_follow(const pb::Backup& later, const pb::Backup& earlier) {
   return later.number() > earlier.number() && (earlier.series() == 0 || later.series() == earlier.series());
 }
 
+bool is_before(const pb::Backup& newest, const pb::LastBackup& own) {
+  return own.series() == newest.series() ? own.number() > newest.number() : own.unix_ms() > newest.unix_ms();
+}
+
 }  // namespace
 
 BackupSteps::BackupSteps(ClusterClient& client, const std::string& place) : work(client, slots_of(client)) {
@@ -38,7 +42,9 @@ pb::Request BackupSteps::request() const {
 }
 
 pb::BackupReply BackupSteps::run() {
-  return parse<pb::BackupReply>(work.run_one(request(), step.has_publish() ? nullptr : warns));
+  auto reply = parse<pb::BackupReply>(work.run_one(request(), step.has_publish() ? nullptr : warns));
+  if (step.list()) resolved_place_ = reply.place();
+  return reply;
 }
 
 void BackupSteps::run_all(const std::map<uint64_t, NodeId>& tasks,
@@ -53,6 +59,14 @@ void BackupSteps::run_all(const std::map<uint64_t, NodeId>& tasks,
 }
 
 pb::BackupIndex BackupSteps::find_newest() {
+  Sightings seen = look();
+  own_ = find_own_last();
+  if (is_before(newest_backup(seen.index), own_)) seen = look();  // that one may have been made just now
+  if (step.restores() && !seen.last.empty()) admit_readers(newest_backup(seen.index), seen.last);
+  return seen.index;
+}
+
+BackupSteps::Sightings BackupSteps::look() {
   step.set_list(true);
   work.admit_by({request(), [](NodeId, const std::string&) { return true; }}, {.all_answer = true});
   pb::BackupIndex index;
@@ -70,42 +84,65 @@ pb::BackupIndex BackupSteps::find_newest() {
     }
     const auto seen = parse<pb::BackupReply>(replies[node].body);
     if (seen.damaged_index() != 0) damage[seen.damaged_index()] = seen.warning();
+    const bool is_newest = last_seen.empty() || rank(seen.index()) > rank(index);
+    if (is_newest) resolved_place_ = seen.place();
     if (seen.index().backups().empty()) continue;
-    if (last_seen.empty() || rank(seen.index()) > rank(index)) index = seen.index();
+    if (is_newest) index = seen.index();
     last_seen[node] = newest_backup(seen.index());
   }
   // An index that no node can read has no date, so it may be the newest.
   for (const pb::Backup& last : last_seen | std::views::values) damage.erase(last.number());
   if (!damage.empty()) throw Error(Fault::kCorrupt, damage.rbegin()->second);
   if (error && !are_most_witnesses(!last_seen.empty())) throw Error(*error);
-  if (step.restores() && !last_seen.empty()) admit_readers(newest_backup(index), last_seen);
-  return index;
+  return {index, last_seen};
 }
 
-pb::Request BackupSteps::last_backup_request() const {
-  pb::Request request;
-  request.mutable_last_backup()->set_place((Path(step.place()) / BackupPlace::kFiles).lexically_normal());
-  return request;
+// A place has several names, and a link may be turned to an old copy. So a record goes under both the name
+// that was given and where that leads.
+std::vector<pb::Request> BackupSteps::last_backup_requests() const {
+  std::set<std::string> names;
+  for (const std::string& place : {step.place(), resolved_place_}) {
+    if (!place.empty()) names.insert((Path(place) / BackupPlace::kFiles).lexically_normal());
+  }
+  std::vector<pb::Request> requests;
+  for (const std::string& name : names) requests.emplace_back().mutable_last_backup()->set_place(name);
+  return requests;
+}
+
+pb::LastBackup BackupSteps::find_own_last() const {
+  pb::LastBackup own;
+  for (const pb::Request& request : last_backup_requests()) {
+    const auto last = work.client().ask<pb::LastBackup>(request);
+    if (last.unix_ms() > own.unix_ms()) own = last;
+  }
+  return own;
 }
 
 void BackupSteps::record_as_last(const pb::Backup& backup) {
-  pb::Request request = last_backup_request();
-  pb::LastBackup& last = *request.mutable_last_backup();
-  last.set_root_identity(step.root().identity());
-  last.set_series(backup.series());
-  last.set_number(backup.number());
-  last.set_unix_ms(backup.unix_ms());
-  work.client().ask<pb::LastBackup>(request);
+  for (pb::Request& request : last_backup_requests()) {
+    pb::LastBackup& last = *request.mutable_last_backup();
+    last.set_root_identity(step.root().identity());
+    last.set_series(backup.series());
+    last.set_number(backup.number());
+    last.set_unix_ms(backup.unix_ms());
+    work.client().ask<pb::LastBackup>(request);
+  }
 }
 
-void BackupSteps::rule_out_old_copy(const pb::Backup& newest) {
-  const auto last = work.client().ask<pb::LastBackup>(last_backup_request());
-  if (last.series() == newest.series() ? last.number() > newest.number() : last.unix_ms() > newest.unix_ms())
+std::string BackupSteps::describe_gap(const pb::Backup& newest) const {
+  if (!is_before(newest, own_)) return "";
+  return fmt::format(
+      "the nodes see {} in {}, but this cluster has since made backup {} there: check their mounts or "
+      "endpoints",
+      newest.number() == 0 ? "no backup" : fmt::format("backup {} as the newest", newest.number()),
+      step.place(), own_.number());
+}
+
+void BackupSteps::rule_out_old_copy(const pb::Backup& newest) const {
+  if (const std::string gap = describe_gap(newest); !gap.empty())
     fail(Fault::kFailed,
-         "the nodes see backup {0} as the newest in {1}, but this cluster has since made backup {2} there: "
-         "check their mounts or endpoints. To take this one anyway, without the takedowns of later backups, "
-         "add --backup {0}",
-         newest.number(), step.place(), last.number());
+         "{}. To take this one anyway, without the takedowns of later backups, add --backup {}", gap,
+         newest.number());
 }
 
 // A date is that of some client's clock, so nothing else that is known may speak against it.
@@ -122,8 +159,8 @@ void BackupSteps::admit_readers(const pb::Backup& newest, const std::map<NodeId,
            work.client().node_name(*readers.begin()), newest.number());
   }
   // A copy of the place lacks the root's identity, but is not old if it has this cluster's last backup.
-  const auto own = work.client().ask<pb::LastBackup>(last_backup_request());
-  if (own.series() != newest.series() || own.number() != newest.number() || own.unix_ms() != newest.unix_ms())
+  if (own_.series() != newest.series() || own_.number() != newest.number() ||
+      own_.unix_ms() != newest.unix_ms())
     rule_out_old_root(work, readers, Path(step.place()) / BackupPlace::kFiles);
   const auto sees_it = [newest](NodeId, const std::string& body) {
     const pb::Backup last = newest_in(body);

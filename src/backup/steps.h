@@ -21,16 +21,28 @@ class BackupSteps {
   pb::BackupIndex find_newest();
   // Every node may see an old copy of the place. Only the cluster that made a later backup there can tell.
   void record_as_last(const pb::Backup& backup);
-  void rule_out_old_copy(const pb::Backup& newest);
+  // Both for what `find_newest` has found. The text is empty unless it is such a copy.
+  std::string describe_gap(const pb::Backup& newest) const;
+  void rule_out_old_copy(const pb::Backup& newest) const;
 
   NodeWork work;
   pb::BackupStep step;
 
  private:
+  struct Sightings {
+    pb::BackupIndex index;  // the newest
+    std::map<NodeId, pb::Backup> last;
+  };
+
   pb::Request request() const;
-  pb::Request last_backup_request() const;
+  Sightings look();
+  std::vector<pb::Request> last_backup_requests() const;
+  pb::LastBackup find_own_last() const;
   void admit_readers(const pb::Backup& newest, const std::map<NodeId, pb::Backup>& last_seen);
   bool are_most_witnesses(bool has_backups) const;
+
+  std::string resolved_place_;  // as the node whose index counts has it
+  pb::LastBackup own_;
 };
 
 }  // namespace prefixsort

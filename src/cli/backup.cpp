@@ -64,9 +64,10 @@ void define_backup(CLI::App& program) {
     if (command.count("table") + command.count("--keep") + command.count("--from-scratch") > 0)
       fail(Fault::kUsage, "for a table or folder named list, write `prefixsort backup -- TABLE DEST`");
     ClusterClient client(load_cluster());
-    const pb::BackupIndex index = list_backups(client, absolute_place(options->place));
-    if (index.backups().empty()) tell("{} has no backup", printable(options->place));
-    write_to_output(*json ? to_text(backups_json(index)) : format_backups(index));
+    const BackupList found = list_backups(client, absolute_place(options->place));
+    if (!found.warning.empty()) tell("warning: {}", printable(found.warning));
+    if (found.index.backups().empty()) tell("{} has no backup", printable(options->place));
+    write_to_output(*json ? to_text(backups_json(found)) : format_backups(found.index));
   });
   command.callback([=, &list, load_cluster = add_cluster_option(command)] {
     if (list.parsed()) return;

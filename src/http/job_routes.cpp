@@ -234,9 +234,9 @@ void backup(const ApiCall& call) {
 
 void backups(const ApiCall& call) {
   const Gateway::Slot stay = call.gateway.take_polling_place();
-  const pb::BackupIndex index = list_backups(call.client, place_of(call));
-  if (!index.backups().empty()) call.permit(index.table());
-  call.answer(backups_json(index));
+  const BackupList found = list_backups(call.client, place_of(call));
+  if (!found.index.backups().empty()) call.permit(found.index.table());
+  call.answer(backups_json(found));
 }
 
 void list(const ApiCall& call) {

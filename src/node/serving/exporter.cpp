@@ -179,6 +179,7 @@ pb::BackupReply Exporter::run(const Roots& roots, const pb::BackupStep& step,
   }();
   check_mount();
   reply.set_task(step.task());
+  if (step.list()) reply.set_place(place.path());
   return reply;
 }
 
