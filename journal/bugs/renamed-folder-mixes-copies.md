@@ -15,4 +15,4 @@ Arrivals in both look the same, and must not fail a job. So a machine that check
 
 **Tests.** `files/renamed_folder_mixes_copies`; `ListCheckTest.ACopyOutlivesArrivalsButNotARenamedFolder`.
 
-**Cost.** This concerns only copies. A node that did not list them leaves its share to other machines if entries arrive both in a folder and in the one around it. If half of the machines do, the job fails.
+**Cost.** This concerns only copies. A machine that did not list them leaves its share to the others if entries arrive both in a folder and in the one around it. At first [any second node of a machine did](arrivals-fail-job-on-own-copies.md).

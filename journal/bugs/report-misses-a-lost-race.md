@@ -8,6 +8,6 @@ Found by a fixer, with the fault harness.
 
 **Fix.** It also waits if the job had a race, or did work again after a fault.
 
-**Test.** That scenario, which showed it only once, so nothing proves this cause.
+**Test.** That scenario, which showed it only once, so nothing proves this cause. A second model later ran it ten times on a busy machine, and all passed.
 
 **Cost.** Such a job's verdict is shown at least one round of counts and 0.2 s later.

@@ -19,6 +19,16 @@ std::vector<Path> secret_places(NodeContext& node) {
   return places;
 }
 
+// The same list, to be fetched from the other nodes of this machine.
+pb::FileListing held_beside(NodeContext& node, pb::FileListing fixed) {
+  const auto cluster = node.cluster.get();
+  fixed.clear_holders();
+  for (NodeId other = 0; other < cluster->nodes.size(); ++other) {
+    if (cluster->nodes[other].machine == cluster->nodes[node.self.node].machine) fixed.add_holders(other);
+  }
+  return fixed;
+}
+
 }  // namespace
 
 Listing JobLists::walk(const Patterns& patterns) const {
@@ -133,6 +143,12 @@ std::optional<Listing> JobLists::fetch(const pb::FileListing& fixed) const {
 Listing JobLists::get(const pb::FileListing& fixed, const Patterns& patterns) const {
   if (fixed.files() == 0) return walk({});  // another node reads the files that this one sees
   if (const std::optional<Listing> files = find(fixed)) return *files;
+  try {
+    // The node that has checked the list for this machine knows the times of change of its copies.
+    if (const auto files = copied_by_ns(fixed) == 0 ? std::nullopt : fetch(held_beside(node_, fixed)))
+      return *files;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the holders' list will do
+  }
   std::exception_ptr silence;
   try {
     if (const std::optional<Listing> files = fetch(fixed)) return *files;
