@@ -16,7 +16,7 @@ Each keeper's answer says how much room it has: the free space, and up to 2 MiB 
 
 The first fix went by the keepers' last answers, which are a second old or more. On a loaded machine, `takedown-fits-on-no-keeper` showed the bug again. The leader now asks them afresh for each takedown.
 
-**What is left.** A disk that fills between that answer and the write is missed, since the room is not set aside. Other records are not checked: jobs that fail on full disks still take a little of the reserve each.
+**What is left.** A disk that fills between that answer and the write is missed, since the room is not set aside. Jobs are now [checked too](failing-jobs-use-up-the-reserve.md).
 
 ## Tests
 

@@ -285,11 +285,14 @@ uint64_t Records::write(const Change& change, Charge charge) {
   check(change);
   check_manifests(change);
   // Of all large records, only a takedown needs no file to be written first, which a full disk would refuse.
-  uint64_t takedown_bytes = change.expected_bytes_;
+  // Jobs are small, but a script can repeat them for ever.
+  uint64_t optional_bytes = change.expected_bytes_;
   for (const auto& [key, value] : change.values_) {
     const bool is_takedown = key.starts_with("takedown/") || key.starts_with("piece/");
     if (is_takedown && (!values_.contains(key) || value.size() > values_.at(key).size()))
-      takedown_bytes += value.size();
+      optional_bytes += value.size();
+    if (key.starts_with("job/") && !jobs_.contains(std::stoull(key.substr(key.find('/') + 1), nullptr, 16)))
+      optional_bytes += value.size();
   }
   bool is_visible = false;
   bool replaces = false;  // nodes cache nothing of a table that is missing, but that a view lacks it
@@ -303,7 +306,7 @@ uint64_t Records::write(const Change& change, Charge charge) {
   bool is_begun = false;
   state_mutex_.unlock();
   try {
-    if (takedown_bytes > 0 && !change.uses_reserve_) term_->require_room(takedown_bytes);
+    if (optional_bytes > 0 && !change.uses_reserve_) term_->require_room(optional_bytes);
     is_begun = true;
     etcd_bytes = is_visible ? term_->write_visible(change.values_, charge, replaces)
                             : term_->write(change.values_, charge);

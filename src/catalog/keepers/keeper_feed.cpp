@@ -224,6 +224,10 @@ void KeeperFeed::require_room(uint64_t bytes) {
   // The keeper's log and its next copy, and on the same disk perhaps etcd's log and database.
   const uint64_t needed_bytes = 4 * bytes;
   std::unique_lock lock(mutex_);
+  // A disk may have filled since its keeper last answered, but a small record then fits its reserve.
+  constexpr uint64_t kSmallBytes = 256 << 10;
+  const auto had_room = [&](const Follower& one) { return one.stamp && one.room_bytes >= 2 * kSmallBytes; };
+  if (needed_bytes <= kSmallBytes && is_write_quorum(config_, followers_where(had_room))) return;
   const uint64_t check = ++room_checks_;
   changed_.notify_all();
   const auto is_awaited = [&](const Follower& one) { return one.stamp && one.room_checks_seen < check; };
