@@ -16,4 +16,6 @@ At first only the first refusal was capped, and a tester showed the same with a 
 **Open again.** In one of three full runs after the fixes since 0.8.0, a task of the merge failed on the full disk, and the merge had not ended 60 s later. The cause has not been found, and may be one of those fixes.
 
 Run on its own, four at a time, the case stalled in 5 runs of 12. In the one log that was read, a single task of the merge failed on the full node, as it wrote a spill file, and no node logged anything afterwards.
-One guess, which was not tested: that attempt had used up the byte bound, so the range waits for `--patience`.
+The guess that this attempt had used up the byte bound was right. In 1 run of 15, with the job's status read at the stall, it was "waiting: the bound on sorting bytes cannot pay for work that must be done again".
+The range was being sorted anew on the node whose disk then filled, and the budget would not pay to move it a second time. The keys' D is 19 MB, so by reading the true bound has room, and the job has proven too little of it.
+Having the holders prove more when a merge is stuck, as the planner does before it starts, was not built.

@@ -10,7 +10,7 @@ from cases.rig.inputs import random_keys, sorted_text, write
 from cases.rig.machines import MachineCluster
 
 
-def show(control):
+def show(control, must_go_on=False):
     c = MachineCluster(6)
     text = c.must("gen", "twins", "--bytes", "20M")
     twins = write(ROOT + "/in/twins", [text]), sorted_text(text)
@@ -45,5 +45,7 @@ def show(control):
         if sent > bound or crashed not in ([[]] if is_last else [[], [f"n{victim}"]]):
             return True, saw
         if is_last:
-            return False, saw
+            return waited and must_go_on, saw
+    if must_go_on:
+        return False, "no job had to wait for the node"
     raise AssertionError("no job had to wait for the node")

@@ -8,7 +8,7 @@ from cases.rig.inputs import random_keys
 from cases.rig.machines import MachineCluster
 
 
-def show(control):
+def show(control, must_succeed=False):
     c = MachineCluster(4, own_disks=True)
     path, wanted = random_keys("100M")
     c.must("submit", "first", "--mirror", "before-commit", stdin=b"key\n")  # the keepers take their reserves
@@ -24,4 +24,5 @@ def show(control):
     status, _, said = c.attempt("job", "wait", job, "--mirrored", timeout=90)
     c.attempt("job", "status", job, show=True)
     c.require_table("index", wanted)
-    return status is None, f"`job wait --mirrored` gave {status} within 90 s: {said[-200:]}"
+    has_shown = status != 0 if must_succeed else status is None
+    return has_shown, f"`job wait --mirrored` gave {status} within 90 s: {said[-200:]}"

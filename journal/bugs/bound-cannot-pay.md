@@ -1,0 +1,14 @@
+# A job waits if the bound cannot pay to do without a node
+
+Known from the design. **It is open.**
+
+**How it showed.** A job on keys whose heads cost nearly all that they earn waited for a silent node, although others could read its input.
+
+**Cause.** The work that the silent node has taken with it must be done again, and the byte bound holds for every run in which no node has crashed.
+
+**Why no fix is possible.** Take two runs that are alike until a node falls silent, after heads have used most of the bound. In one it has died, and in the other it is cut off and returns a moment before `--patience` ends. No other process can tell
+them apart until then. Doing the work again passes the bound in the second run, which has no crash. Waiting costs only time in the first, so the job waits. Jobs [keep room for one loss](dead-node-costs-all-patience.md) where the keys allow.
+
+That covers only jobs whose bound really is spent. A job goes by the bound that it has proven so far, and may wait needlessly: see [one-late-refusal-fails-merge](one-late-refusal-fails-merge.md).
+
+**Test.** The case `bound-cannot-pay`, which is expected to fail. It misses if every job can pay.
