@@ -46,6 +46,18 @@ uint64_t own_bytes(const pb::BackupSpan& span, uint64_t number) {
   return bytes;
 }
 
+uint64_t file_checksum(std::string_view bytes) {
+  return BackupPlace::describe(0, 0, BackupPlace::give_text(bytes)).checksum();
+}
+
+// Of what is hidden by the takedowns that were added by then.
+uint64_t sum_hidden(const pb::TakedownList& list, int64_t until_ms) {
+  uint64_t sum = 0;
+  for (const pb::Takedown& takedown : list.takedowns())
+    if (takedown.added_unix_ms() <= until_ms) sum += checksum(takedown.hidden().SerializeAsString());
+  return sum;
+}
+
 // One try at the next backup.
 class Attempt {
  public:
@@ -63,6 +75,7 @@ class Attempt {
       fail(Fault::kBadInput, "{} has the backups of table {}; name another place", options.place,
            index_.table());
     backup_ = newest_backup(index_);
+    result_.gap = steps_.describe_gap(backup_);
   }
 
   uint64_t builds_on() const { return newest_backup(index_).number(); }
@@ -97,7 +110,7 @@ class Attempt {
     if (const uint32_t keep = unless_removed(list_versions).keep(); keep != 0) backup_.set_keep(keep);
     *steps_.step.mutable_survey() = backup_;
     note_damage(survey_ = steps_.run());
-    if (backup_.number() != 0 && !survey_.has_takedowns()) check_own_takedowns_replace(backup_.takedowns());
+    if (backup_.number() != 0 && !survey_.has_takedowns()) check_own_takedowns_replace();
     if (options_.from_scratch) survey_.clear_spans();
     backup_.set_number(backup_.number() + 1);
     backup_.set_id(id_);
@@ -247,10 +260,13 @@ class Attempt {
   }
 
   // Keys can be written anew, but a list may be the only record of a takedown. Later ones only lengthen it.
-  void check_own_takedowns_replace(const pb::BackupFile& lost) const {
-    const std::string own = unless_removed(fetch_takedowns_in_force).SerializeAsString();
-    const std::string_view start = std::string_view(own).substr(0, lost.bytes());
-    if (BackupPlace::describe(0, 0, BackupPlace::give_text(start)).checksum() == lost.checksum()) return;
+  // Restored ones have other ids, so their keys are compared, if the backup has a sum of those.
+  void check_own_takedowns_replace() const {
+    const pb::BackupFile& lost = backup_.takedowns();
+    const pb::TakedownList own = unless_removed(fetch_takedowns_in_force);
+    if (file_checksum(own.SerializeAsString().substr(0, lost.bytes())) == lost.checksum() ||
+        lost.checksum() + sum_hidden(own, backup_.takedowns_until_ms()) == backup_.takedowns_sum())
+      return;
     fail(Fault::kCorrupt,
          "{}. It lists takedowns that are not all in force here, and a new backup would drop them: put the "
          "file back from a copy, or check the takedowns of {} and back it up to a new place",
@@ -287,7 +303,12 @@ class Attempt {
   bool publish() {
     pb::BackupStep::Publish& publish = *steps_.step.mutable_publish();
     list_spans(*publish.mutable_spans());
-    *publish.mutable_takedowns() = gather_takedowns();
+    const pb::TakedownList& list = *publish.mutable_takedowns() = gather_takedowns();
+    int64_t until_ms = 0;
+    for (const pb::Takedown& takedown : list.takedowns())
+      until_ms = std::max(until_ms, takedown.added_unix_ms());
+    backup_.set_takedowns_until_ms(until_ms);
+    backup_.set_takedowns_sum(file_checksum(list.SerializeAsString()) + sum_hidden(list, until_ms));
     (*publish.mutable_index() = index_).set_table(name_);
     auto& kept = *publish.mutable_index()->mutable_backups();
     // So that repeats of the command push no other version out.
@@ -333,6 +354,8 @@ class Attempt {
 std::vector<std::string> BackedUp::warnings() const {
   std::vector<std::string> all;
   if (!damage.empty()) all.push_back(damage + ". This backup is whole, but earlier ones may not be");
+  if (!gap.empty())
+    all.push_back("this backup may have gone to an old copy of its place. Apart from it, " + gap);
   if (!untidy.empty())
     all.push_back("the backup is made, but the place may still have files that are no longer needed: " +
                   untidy);

@@ -21,6 +21,7 @@ struct BackedUp {
   pb::Backup backup;
   std::string damage;  // to earlier ones
   std::string untidy;  // what went wrong once it was published
+  std::string gap;     // if the place lacked this cluster's last backup
   uint64_t unread_bytes = 0;
   uint64_t unknown_takedowns = 0;
 

@@ -25,8 +25,16 @@ bool may_follow(const pb::Backup& later, const pb::Backup& earlier) {
   return later.number() > earlier.number() && (earlier.series() == 0 || later.series() == earlier.series());
 }
 
+bool is_same(const pb::Backup& newest, const pb::LastBackup& own) {
+  return own.series() == newest.series() && own.number() == newest.number() &&
+         own.unix_ms() == newest.unix_ms();
+}
+
+// Each copy of a place counts on by itself, so a higher number alone does not make a backup the later one.
 bool is_before(const pb::Backup& newest, const pb::LastBackup& own) {
-  return own.series() == newest.series() ? own.number() > newest.number() : own.unix_ms() > newest.unix_ms();
+  if (own.number() == 0 || is_same(newest, own)) return false;
+  return own.unix_ms() > newest.unix_ms() ||
+         (own.series() == newest.series() && own.number() >= newest.number());
 }
 
 }  // namespace
@@ -43,7 +51,10 @@ pb::Request BackupSteps::request() const {
 
 pb::BackupReply BackupSteps::run() {
   auto reply = parse<pb::BackupReply>(work.run_one(request(), step.has_publish() ? nullptr : warns));
-  if (step.list()) resolved_place_ = reply.place();
+  if (step.list()) {
+    resolved_place_ = reply.place();
+    own_ = find_own_last();
+  }
   return reply;
 }
 
@@ -132,10 +143,10 @@ void BackupSteps::record_as_last(const pb::Backup& backup) {
 std::string BackupSteps::describe_gap(const pb::Backup& newest) const {
   if (!is_before(newest, own_)) return "";
   return fmt::format(
-      "the nodes see {} in {}, but this cluster has since made backup {} there: check their mounts or "
-      "endpoints",
+      "the nodes see {} in {}, but this cluster has since made backup {} {}: check their mounts or endpoints",
       newest.number() == 0 ? "no backup" : fmt::format("backup {} as the newest", newest.number()),
-      step.place(), own_.number());
+      step.place(), own_.number(),
+      own_.number() > newest.number() ? "there" : "in another copy of that place");
 }
 
 void BackupSteps::rule_out_old_copy(const pb::Backup& newest) const {
@@ -159,9 +170,7 @@ void BackupSteps::admit_readers(const pb::Backup& newest, const std::map<NodeId,
            work.client().node_name(*readers.begin()), newest.number());
   }
   // A copy of the place lacks the root's identity, but is not old if it has this cluster's last backup.
-  if (own_.series() != newest.series() || own_.number() != newest.number() ||
-      own_.unix_ms() != newest.unix_ms())
-    rule_out_old_root(work, readers, Path(step.place()) / BackupPlace::kFiles);
+  if (!is_same(newest, own_)) rule_out_old_root(work, readers, Path(step.place()) / BackupPlace::kFiles);
   const auto sees_it = [newest](NodeId, const std::string& body) {
     const pb::Backup last = newest_in(body);
     return last.id() == newest.id() || may_follow(last, newest);

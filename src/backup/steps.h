@@ -21,7 +21,7 @@ class BackupSteps {
   pb::BackupIndex find_newest();
   // Every node may see an old copy of the place. Only the cluster that made a later backup there can tell.
   void record_as_last(const pb::Backup& backup);
-  // Both for what `find_newest` has found. The text is empty unless it is such a copy.
+  // Both for a place that has just been listed. The text is empty unless it is such a copy.
   std::string describe_gap(const pb::Backup& newest) const;
   void rule_out_old_copy(const pb::Backup& newest) const;
 

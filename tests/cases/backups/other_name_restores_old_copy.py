@@ -1,6 +1,6 @@
 """The last backup, with a takedown, is made through a link to the place. Then every machine mounts an older
-copy of the server. Under its plain name too, `restore` must refuse the place, and `backup list` must warn. So
-must they if only the link is turned to that copy. In the control, the server stays."""
+copy of the server. Under its plain name too, `restore` must refuse the place, and `backup list` and `backup`
+must warn. So must the first two if only the link is turned to that copy. In the control, the server stays."""
 
 import os
 
@@ -24,10 +24,12 @@ def show(control):
 
     if control:
         seen = is_doubted(link) + is_doubted(place)
+        seen.append("old copy" in c.attempt("backup", "t", place)[2])
         return any(seen), f"refused and warned: {seen}"
     shell(f"ln -sfn {place}-old {link}")
     seen = is_doubted(link)
     os.rename(place, place + "-new")
     os.rename(place + "-old", place)
     seen += is_doubted(place)
+    seen.append("old copy" in c.attempt("backup", "t", place)[2])
     return not all(seen), f"refused and warned: {seen}"
