@@ -94,6 +94,7 @@ TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds)
   if (!set.is_view()) return;
   hidden_.emplace(set.head().taken_down(), bounds.from);
   guard_ = set.head().takedown_guard();
+  for (const Member* one : set.members_) members_guards_.push_back(one->table.takedown_guard());
 }
 
 bool TableSet::Cursor::next() {
@@ -115,8 +116,11 @@ bool TableSet::Cursor::next() {
       std::swap(left_[at_entry_++], one);
     }
   } while (!left_.empty() && hidden_ && hidden_->matches(entry_.key));
-  if (!left_.empty()) guard_.pass(entry_.key);
-  return !left_.empty();
+  if (left_.empty()) return false;
+  guard_.pass(entry_.key);
+  if (guard_.has_lost_its_tables())
+    for (TakedownGuard& guard : members_guards_) guard.pass(entry_.key);
+  return true;
 }
 
 Totals TableSet::Cursor::stored() const {

@@ -61,6 +61,7 @@ class TableSet {
     size_t at_entry_ = 0;
     std::optional<HiddenKeyMatcher> hidden_;
     TakedownGuard guard_;
+    std::vector<TakedownGuard> members_guards_;  // for when the view's name no longer speaks for them
     Entry entry_;
   };
 

@@ -1,5 +1,7 @@
 #include "client/reading/takedown_watch.h"
 
+#include <algorithm>
+
 #include "catalog/boot_clock.h"
 
 namespace prefixsort {
@@ -14,12 +16,14 @@ int64_t gap_ms(size_t nodes) { return std::max<int64_t>(1'000, 5 * static_cast<i
 
 }  // namespace
 
-TakedownWatch::TakedownWatch(ClusterClient& client, const pb::TableSummary& opened, const pb::Bounds& bounds)
-    : client_(client), next_ms_(boot_ms() + gap_ms(client.node_count())) {
+TakedownWatch::TakedownWatch(ClusterClient& client, const pb::TableView& opened, const pb::Bounds& bounds)
+    : client_(client),
+      tables_(opened.tables().begin(), opened.tables().end()),
+      next_ms_(boot_ms() + gap_ms(client.node_count())) {
   pb::OpenTable& open = *request_.mutable_open_table();
-  open.set_name(opened.name());
-  open.mutable_version()->set_job(opened.job());
-  open.set_held_takedowns(opened.takedowns());
+  open.set_name(opened.summary().name());
+  open.mutable_version()->set_job(opened.summary().job());
+  open.set_held_takedowns(opened.summary().takedowns());
   *open.mutable_bounds() = bounds;
 }
 
@@ -29,6 +33,7 @@ std::shared_ptr<const TakenDown> TakedownWatch::changed() {
   const AskOptions options{.patience_ms = kPatienceMs, .takes_stand_in = true};
   try {
     const auto view = client_.ask<pb::TableView>(request_, options);
+    if (!tables_.empty() && !std::ranges::equal(view.tables(), tables_)) has_lost_its_tables_ = true;
     if (view.summary().takedowns() != request_.open_table().held_takedowns())
       changed_ = share_taken_down(client_, view.taken_down(), options);
     request_.mutable_open_table()->set_held_takedowns(view.summary().takedowns());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "client/reading/taken_down.h"
@@ -10,17 +11,21 @@ namespace prefixsort {
 // Tells a long read of the takedowns that have come since it began. Thread-safe.
 class TakedownWatch {
  public:
-  TakedownWatch(ClusterClient& client, const pb::TableSummary& opened, const pb::Bounds& bounds);
+  TakedownWatch(ClusterClient& client, const pb::TableView& opened, const pb::Bounds& bounds);
 
   const std::string& name() const { return request_.open_table().name(); }
   // All that was hidden about a second ago, or null if that has never changed. While neither a leader nor
   // the keepers answer, it goes by what it last heard.
   std::shared_ptr<const TakenDown> changed();
+  // Whether it was a view, whose name has since stood for other tables or for none.
+  bool has_lost_its_tables() const { return has_lost_its_tables_; }
 
  private:
   ClusterClient& client_;
   std::mutex mutex_;
   pb::Request request_;
+  const std::vector<std::string> tables_;
+  std::atomic<bool> has_lost_its_tables_ = false;
   int64_t next_ms_;
   std::shared_ptr<const TakenDown> changed_;
 };
@@ -39,6 +44,8 @@ class TakedownGuard {
     if (bytes_ > kLookEveryBytes) look(key);
     if (matcher_ && matcher_->matches(key)) refuse();
   }
+
+  bool has_lost_its_tables() const { return watch_ != nullptr && watch_->has_lost_its_tables(); }
 
  private:
   void look(std::string_view key);

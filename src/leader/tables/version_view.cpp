@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "job/versions.h"
 #include "leader/tables/takedowns.h"
+#include "leader/tables/views.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
@@ -102,6 +103,7 @@ pb::TableView view_takedowns(const Records& records, const HiddenLists& hidden,
   const Ids takedowns = job == records.jobs().end() ? takedowns_in_force(records, request.name())
                                                     : takedowns_since(records, job->second);
   pb::TableView view;
+  if (const auto named = find_view(records, request.name())) *view.mutable_tables() = named->tables();
   view.mutable_summary()->set_takedowns(hash_of_takedowns(records, request.name(), takedowns));
   if (view.summary().takedowns() != request.held_takedowns())
     *view.mutable_taken_down() =
