@@ -206,3 +206,12 @@ def test_an_original_is_found_however_far_back_it_is(ask):
     assert ask(f"{query}&resumeKey={key}") == [b"404", b"-"]
     assert ask(query + "&page=2") == [b"404", b"404", b"-"]
     assert ask("url=a.org/00007&from=2022&resolveRevisits=true&fl=status") == [b"404"]
+
+
+@pytest.mark.parametrize("between", [0, 40_000])
+def test_the_original_is_the_first_of_the_last_url_that_has_one(ask, between):
+    originals = [(b"0 2020", 301), (b"1 2019", 200), (b"1 2020", 404)]
+    lines = [b"org,a)/%s u text/html %d E 5" % one for one in originals]
+    lines += [b"org,a)/m%05d 2020 u text/html 200 D%d 5" % (n, n) for n in range(between)]
+    query = "url=a.org/*&resolveRevisits=true&filter==timestamp:2021&fl=status"
+    assert ask(query, *lines, b"org,a)/z 2021 u warc/revisit - E 5") == [b"200"]

@@ -13,6 +13,6 @@
 ## Originals that are further back
 
 Those were still missed: over 1 MiB back, far before a page or a resume key, or before an exact URL's `from`. Once the resolver has forgotten or skipped a line, a revisit with an unknown digest now starts a search.
-It gathers the digests of up to 2,048 revisits in the next 65,536 lines, and reads the query's lines from their start until it has found them all. `test_an_original_is_found_however_far_back_it_is` shows it.
+It gathers the digests of up to 2,048 revisits in the next 65,536 lines, and reads the query's lines from their start up to the revisit. `test_an_original_is_found_however_far_back_it_is` shows it.
 
-That costs up to one more pass over the earlier lines for each such batch, and a whole one if a revisit has no original there. So a long answer with many of those takes quadratic time. A search holds up to 1 MiB more.
+That costs one more pass over the earlier lines for each such batch. So a long answer with many of those takes quadratic time. A search holds up to 1 MiB more.

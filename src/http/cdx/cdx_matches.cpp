@@ -157,7 +157,8 @@ void CdxMatches::search_originals(RevisitResolver& resolver, const std::string& 
   });
   read_tables({query_.scope().from, revisit}, [&](const Entry& entry) {
     count_read_(entry.key.size());
-    return resolver.offer(CdxLine(entry.key));
+    resolver.offer(CdxLine(entry.key));
+    return true;
   });
 }
 

@@ -29,6 +29,11 @@ std::string_view digest_of(const CdxLine& line) {
   return digest.substr(digest.find(':') + 1);
 }
 
+// Whether a capture takes the place of an earlier original with its digest.
+bool supersedes(const CdxLine& line, std::string_view original) {
+  return !is_revisit(line) && line.urlkey() != CdxLine(original).urlkey();
+}
+
 }  // namespace
 
 uint64_t CdxCollapser::kept(const CdxLine& line, uint64_t copies) {
@@ -79,7 +84,7 @@ bool RevisitResolver::needs_search(const CdxLine& line) const {
 void RevisitResolver::begin_search() {
   sought_.clear();
   ahead_.clear();
-  sought_bytes_ = missing_ = 0;
+  sought_bytes_ = 0;
 }
 
 bool RevisitResolver::look_ahead(const CdxLine& line) {
@@ -91,21 +96,21 @@ bool RevisitResolver::look_ahead(const CdxLine& line) {
   } else if (needs_search(line) && !ahead_.contains(hash)) {
     if (sought_.empty()) first_sought_ = hash;
     sought_[hash];
-    ++missing_;
   }
   return sought_.size() < kMostDigests;
 }
 
-bool RevisitResolver::offer(const CdxLine& line) {
+void RevisitResolver::offer(const CdxLine& line) {
   const auto found =
-      missing_ == 0 || is_revisit(line) ? sought_.end() : sought_.find(hash_of(digest_of(line)));
-  if (found == sought_.end() || !found->second.empty()) return missing_ > 0;
+      sought_.empty() || is_revisit(line) ? sought_.end() : sought_.find(hash_of(digest_of(line)));
+  if (found == sought_.end() || (!found->second.empty() && !supersedes(line, found->second))) return;
+  sought_bytes_ -= found->second.size();
   if (sought_bytes_ + line.text().size() <= kMostBytes || found->first == first_sought_) {
-    sought_bytes_ += found->second.assign(line.text()).size();
+    std::string(line.text()).swap(found->second);
+    sought_bytes_ += found->second.size();
   } else {
     sought_.erase(found);  // it gets a search of its own
   }
-  return --missing_ > 0;
 }
 
 void RevisitResolver::resolve(CdxLine& line) {
@@ -130,13 +135,18 @@ void RevisitResolver::resolve(CdxLine& line) {
 void RevisitResolver::remember(const CdxLine& line) {
   offer(line);
   const Hash128 hash = hash_of(digest_of(line));
-  const auto found = by_digest_.find(hash);
-  if (found != by_digest_.end()) return originals_.splice(originals_.end(), originals_, found->second);
-  if (is_revisit(line) || digest_of(line) == "-") return;
   // Real lines are longer than this, and shorter ones would take many times their size.
   const auto bytes_of = [](std::string_view text) {
     return std::max<size_t>(text.size(), kMostBytes / kMostLines);
   };
+  if (const auto found = by_digest_.find(hash); found != by_digest_.end()) {
+    if (!supersedes(line, found->second->line))
+      return originals_.splice(originals_.end(), originals_, found->second);
+    bytes_ -= bytes_of(found->second->line);
+    originals_.erase(found->second);
+    by_digest_.erase(found);
+  }
+  if (is_revisit(line) || digest_of(line) == "-") return;
   by_digest_.emplace(hash, originals_.insert(originals_.end(), {hash, std::string(line.text())}));
   for (bytes_ += bytes_of(line.text()); bytes_ > kMostBytes; originals_.pop_front()) {
     bytes_ -= bytes_of(originals_.front().line);

@@ -57,7 +57,8 @@ class RepeatFinder {
 };
 
 // `resolveRevisits`: a revisit takes its type and status from an earlier capture with the same digest, and
-// every line gains `orig.length`, `orig.offset` and `orig.filename`.
+// every line gains `orig.length`, `orig.offset` and `orig.filename`. That *original* is the first such
+// capture of the last key that has one, so it does not depend on where a scan began.
 class RevisitResolver {
  public:
   static constexpr size_t kMostBytes = 1 << 20;
@@ -71,9 +72,9 @@ class RevisitResolver {
   void note_unseen_lines() { has_all_ = false; }
   bool needs_search(const CdxLine& line) const;
   void begin_search();
-  // Takes that line and those after it, and then `offer` those before it. Each returns whether it wants more.
+  // Takes that line and those after it, and then `offer` all before it. Returns whether it wants more.
   bool look_ahead(const CdxLine& line);
-  bool offer(const CdxLine& line);
+  void offer(const CdxLine& line);
 
  private:
   struct Original {
@@ -87,7 +88,6 @@ class RevisitResolver {
 
   std::map<Hash128, std::string> sought_;  // by digest: the original, or nothing if no line so far is one
   size_t sought_bytes_ = 0;
-  size_t missing_ = 0;
   Hash128 first_sought_ = 0;
   std::set<Hash128> ahead_;  // the digests of the latest originals that `look_ahead` has had
 };
