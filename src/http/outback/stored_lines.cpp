@@ -96,7 +96,9 @@ ParkedText::ParkedText(const ApiCall& call, std::string text) {
 uint64_t remove_in_turn(const ApiCall& call, const std::function<std::set<std::string>()>& find) {
   constexpr uint64_t kSortBytes = 16 << 20;
   const pb::JobSpec spec =
-      JobRequest{.table = call.names[0], .patience = "1m", .allow_empty = true, .merge = true}.to_spec();
+      JobRequest{
+          .table = call.names[0], .patience = "1m", .priority = "high", .allow_empty = true, .merge = true}
+          .to_spec();
   const UploadOptions options{.scratch = call.gateway.scratch(), .runs_on_node = true};
   Upload upload(call.client, spec, nullptr, options);
   size_t count = 0;

@@ -1,5 +1,7 @@
 #include "job/copies/replica_repairer.h"
 
+#include "job/live_edit.h"
+
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
@@ -169,7 +171,7 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
 
 void ReplicaRepairer::add_shared_work(const StoredVersion& other, Underway& underway) const {
   if (!other.is_table() || other.record.spec().table() != subject_.record.spec().table() ||
-      !(other.record.is_append() || subject_.record.is_append()))
+      !(is_live_edit(other.record) || is_live_edit(subject_.record)))
     return;
   for (const auto& [item, work] : running_) {
     underway.ranges.insert(subject_.lower_bound(item));

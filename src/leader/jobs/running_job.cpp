@@ -1,5 +1,6 @@
 #include "leader/jobs/running_job.h"
 
+#include "job/live_edit.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -34,7 +35,7 @@ std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const 
               estimate_copy_bytes(context.files, version),
               [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); },
               [&tables, job = record.base_job()](size_t range) { tables.hurry(job, range); },
-              record.is_append() && tables.mirror_state(version.record) == pb::MIRROR_STATE_DONE,
+              is_live_edit(record) && tables.mirror_state(version.record) == pb::MIRROR_STATE_DONE,
               &context.files};
 }
 

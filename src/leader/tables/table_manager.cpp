@@ -6,6 +6,7 @@
 #include "base/haste.h"
 #include "exchange/planning/plan.h"
 #include "job/copies/deletion_guard.h"
+#include "job/live_edit.h"
 #include "job/versions.h"
 #include "leader/jobs/counting.h"
 
@@ -225,7 +226,7 @@ void TableManager::finish_shared_work(std::set<uint64_t>& needed, int64_t now_ms
     if (table == context_.records.tables().end()) return true;
     ReplicaRepairer& current = repairer(current_version(table->second).job());
     const bool is_of_use = version.is_busy() || version.has_layers_for(current);
-    if (is_of_use && current.subject().record.is_append() && needed.insert(job).second)
+    if (is_of_use && is_live_edit(current.subject().record) && needed.insert(job).second)
       tend(kept(job), RepairLevel::kReadable, now_ms);
     return !is_of_use && &version != &current;
   });
