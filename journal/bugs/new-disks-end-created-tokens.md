@@ -7,8 +7,11 @@ If the move also changed each `dir`, `sync` threw that edit out as outdated, and
 
 **Cause.** Nodes cannot tell a move from a restore, so they start without created tokens, under a bundle of the same revision. `sync` took that for a change that someone had made.
 
-**Fix.** `sync` keeps the folder's bundle if the nodes' was made from it in that way, sends it, and says that its tokens are valid again. Only the operator knows that nothing was revoked since, so no other command does this: `recover` follows a real restore.
+**Fix.** The nodes keep the doubted list in their bundle, unused. `sync` makes it valid again, and says so. If its folder has the very bundle that they doubt, it keeps that one, and so its edit.
+Only the operator knows that nothing was revoked since, so this takes a `sync` with the authority's key at hand, which a client's copy lacks. Any other change drops the list: `recover` follows a real restore, and a list that lingered could be revived months later.
 
-**Tests.** The cases `new-disks-end-created-tokens` and `move-to-new-disks-never-syncs`.
+**A first version** kept no list, and let any `sync` send its own folder's. A tester showed that no folder has the tokens that were changed over HTTP.
 
-**Cost.** After such a move, created tokens are refused until `sync`. After a real restore, a `sync` from a folder that missed a revocation brings that token back, with a message.
+**Tests.** The cases `new-disks-end-created-tokens`, `new-disks-end-tokens-made-over-http` and `move-to-new-disks-never-syncs`.
+
+**Cost.** After such a move, created tokens are refused until `sync`, and ended by a `token create` before it. After a real restore, the operator's `sync` from a folder that missed a revocation brings that token back, with a message.

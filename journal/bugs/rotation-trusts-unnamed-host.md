@@ -7,11 +7,11 @@ Found by a model that read the code. **It is fixed for other hosts than the clus
 **Cause.** The token is enough to change the file, and `rotate` trusted the file.
 
 **Fix.** `rotate` needs the authority's key, which is not among the hosts' secrets. It now refuses unless that key has signed the hosts' certificate, and the certificate names every node's host. Once the rotation has begun, the old token can change nothing.
-The operator's own `add` or `sync` names all hosts that the file has by then, so the manual still says to check it after a theft.
+In a first version, any `add` or `sync` of the operator's then named all hosts, as a tester showed. They now name only those that they add themselves, and `sync` points out the rest. `sync --authority-key FILE` names those.
 
 **Why no fix exists for the rest.** An edit that needs no new name is open to anyone with the token: a root, a port, a further node on one of the cluster's hosts. Let a colleague make it from a copy of the folder in one history, and a thief with the same bytes in another.
 The first must outlast a rotation, and the second must not, but all messages are the same. The same holds for created tokens.
 
-**Tests.** The case `rotation-trusts-unnamed-host`. `stolen-tokens-edit-outlasts-rotation` is expected to fail.
+**Tests.** The cases `rotation-trusts-unnamed-host` and `sync-names-unnamed-host`. `stolen-tokens-edit-outlasts-rotation` is expected to fail.
 
-**Cost.** After an edit that gave a node an `address` on a new host, from a folder without the key, `rotate` needs a `cluster sync` first.
+**Cost.** After an edit that gave a node an `address` on a new host, from a folder without the key, `rotate` needs a `cluster sync --authority-key FILE` first. So does a certificate that an earlier release's command left without a host.

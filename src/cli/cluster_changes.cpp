@@ -270,10 +270,12 @@ void define_sync(CLI::App& parent) {
       tell("Sent revision {}.", revision);
     else
       tell("Fetched revision {} into {}.", revision, cluster.path.parent_path().string());
+    if (synced.doubt) tell("{}.", *synced.doubt);
     if (synced.has_vouched)
       tell(
-          "The nodes run on copies of their data folders, and had ended all created tokens. Those that this "
-          "folder lists are valid again: see `prefixsort token list`, and revoke any that were revoked "
+          "The nodes run on copies of their data folders, and had refused all created tokens. Those are "
+          "valid "
+          "again. If the copies are backups, see `prefixsort token list`, and revoke any that were revoked "
           "since.");
     if (synced.has_sent) spread_over_racks(cluster.path);
   });

@@ -20,6 +20,7 @@
 
 #include "base/clock.h"
 #include "base/size.h"
+#include "catalog/config/agreed_config.h"
 #include "catalog/config/tokens.h"
 #include "catalog/config/topology.h"
 #include "client/status.h"
@@ -287,6 +288,7 @@ struct Proposal {
     Secrets secrets = base_secrets();
     next.revision = revision - 1;
     change(next, secrets);
+    secrets.erase(kDoubtedGrantsName);
     next.revision = revision;
     next.check_follows(last);
     if (ClusterFile::parse(cluster.path, base.cluster_file()).secrets != cluster.secrets && !cluster.local)
@@ -370,6 +372,7 @@ pb::ConfigBundle with_secrets(const ClusterFile& own, const pb::ConfigBundle& ba
   file.revision = revision;
   Secrets secrets(base.secrets().begin(), base.secrets().end());
   change(secrets);
+  secrets.erase(kDoubtedGrantsName);
   pb::ConfigBundle next = next_bundle(base, base.cluster_file(), file, secrets);
   next.set_confirmed(revision);
   return next;
@@ -454,12 +457,13 @@ struct Terms {
   Consent consent = Consent::kOfQuorum;
   NodeSet lost{};
   bool sends_edit = false;
+  bool vouches = false;  // as in Leeway
 };
 
 // Steps 1 to 4. Returns the bundle on which the keepers have agreed.
 pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, const Terms& terms) {
   std::vector<pb::ConfigBundle> offered;
-  Leeway leeway{.lost = terms.lost, .vouches = terms.sends_edit};
+  Leeway leeway{.lost = terms.lost, .vouches = terms.vouches};
   const int64_t deadline_ms = steady_ms() + kRivalryMs;
   for (; steady_ms() < deadline_ms; pause_for_rivals()) {
     const Pulled pulled = pull(path, leeway);
@@ -677,14 +681,18 @@ Edited edit_cluster_without(const Path& path, const NodeSet& lost, const ConfigC
 }
 
 Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
-  const Pulled pulled = pull(path, {.vouches = true});
+  // Any client may sync, but only the operator knows whether the data folders were moved or restored.
+  const bool has_key = has_authority_key(ClusterFile::load(path), authority_key);
+  const Pulled pulled = pull(path, {.vouches = has_key});
   const Proposal own{ConfigFolder(path)};
   if (!own.cluster.local && pulled.of.empty())
     fail(Fault::kUnreachable,
          "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",
          path.parent_path().string());
   own.check_hosts();
-  const bool vouches = !own.cluster.local && doubts_tokens_of(*pulled.newest(), own.base);
+  const bool vouches =
+      has_key && !own.cluster.local &&
+      (doubts_tokens_of(*pulled.newest(), own.base) || own.base.secrets().contains(kDoubtedGrantsName));
   // Only a new revision settles two bundles of which neither replaces the other.
   const bool needs_revision = std::ranges::any_of(pulled.of, [&](const auto& entry) {
     const pb::ConfigBundle& theirs = entry.second.bundle();
@@ -693,15 +701,29 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
   });
   // A command that moved keepers, or added hosts without a quorum, has left the rest to a later one.
   const bool can_release = pulled.is_quorum && !own.base.former_keepers().empty();
-  if (own.text == own.base.cluster_file() && !needs_revision && !can_release &&
-      !can_mend_certificate(own.cluster, own.base_secrets(), authority_key))
-    return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest()), vouches};
-  const auto mend_certificate = [&](const ClusterFile& cluster, Secrets& secrets) {
-    if (can_mend_certificate(cluster, secrets, authority_key))
-      issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
+  // Files that no command has made need no consent, since a token cannot have sent them.
+  const bool mends = authority_key || (has_key && !is_from_command(own.base) &&
+                                       describe_unnamed_host(own.cluster, own.base_secrets()));
+  const auto mend = [&](const ClusterFile& cluster, Secrets& secrets) {
+    const auto doubted = secrets.extract(kDoubtedGrantsName);
+    if (doubted && has_key) secrets[kGrantsName] = doubted.mapped();
+    const bool has_mended =
+        mends && mend_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
+    return has_mended || (doubted && has_key);
   };
-  const Edited edited = change_cluster(path, mend_certificate, {.sends_edit = true});
-  return {edited.bundle.confirmed() == edited.bundle.revision() ? edited : confirm_move(path), true, vouches};
+  Synced synced{.edited = {}, .has_sent = true, .has_vouched = vouches};
+  if (Secrets trial = own.base_secrets();
+      own.text == own.base.cluster_file() && !needs_revision && !can_release && !mend(own.cluster, trial)) {
+    synced.edited = push_config(path);
+    synced.has_sent = own.cluster.local || outranks(own.base, *pulled.newest());
+  } else {
+    synced.edited = change_cluster(path, mend, {.sends_edit = true, .vouches = has_key});
+    if (synced.edited.bundle.confirmed() != synced.edited.bundle.revision())
+      synced.edited = confirm_move(path);
+  }
+  const auto& secrets = synced.edited.bundle.secrets();
+  synced.doubt = describe_unnamed_host(synced.edited.cluster, {secrets.begin(), secrets.end()});
+  return synced;
 }
 
 }  // namespace prefixsort

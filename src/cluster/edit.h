@@ -59,7 +59,8 @@ void outlast_leases(const Edited& edited);
 struct Synced {
   Edited edited;
   bool has_sent = false;
-  bool has_vouched = false;  // for created tokens that the nodes had put in doubt
+  bool has_vouched = false;            // for created tokens that the nodes had put in doubt
+  std::optional<std::string> doubt{};  // of a host, for the operator
 };
 
 // Fetches, and makes a new revision only if this host's file was edited, or the certificate lacks a host.

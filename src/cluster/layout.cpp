@@ -302,7 +302,8 @@ void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
               const std::optional<Path>& authority_key) {
   if (cluster.local)
     fail(Fault::kUsage, "this cluster is local: grow it with `prefixsort cluster up --nodes N`");
-  const NodeConfig first = cluster.nodes[0];
+  const ClusterFile before = cluster;
+  const NodeConfig& first = before.nodes[0];
   std::vector<std::string> hosts = hosts_of(cluster);
   hosts.push_back(host.name);
   // A machine that is in the file keeps the spelling that it has there.
@@ -316,7 +317,7 @@ void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
          host.name);
   cluster.check();
   top_up_keepers_with(cluster, static_cast<NodeId>(cluster.nodes.size() - 1));
-  issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
+  issue_certificate(before, cluster, secrets, find_authority_key(cluster, authority_key));
 }
 
 }  // namespace prefixsort

@@ -180,21 +180,36 @@ std::vector<std::string> named_addresses(const ClusterFile& cluster) {
   return addresses;
 }
 
-std::string host_names(const ClusterFile& cluster) {
+std::string host_names(const std::vector<std::string>& addresses) {
   std::set<std::string> names = {"DNS:localhost", "IP:127.0.0.1"};
-  for (const std::string& address : named_addresses(cluster)) {
+  for (const std::string& address : addresses) {
     const HostPort place = HostPort::parse(address);
     names.insert((place.is_number() ? "IP:" : "DNS:") + place.host);
   }
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-std::string sign_hosts(const ClusterFile& cluster, const Key& key, const Authority& issuer) {
+std::string sign_hosts(const std::vector<std::string>& addresses, const Key& key, const Authority& issuer) {
   return sign("prefixsort", key, issuer,
               {{NID_key_usage, "critical,digitalSignature"},
                {NID_ext_key_usage, "serverAuth,clientAuth"},
                {NID_authority_key_identifier, "keyid:always"},
-               {NID_subject_alt_name, host_names(cluster)}});
+               {NID_subject_alt_name, host_names(addresses)}});
+}
+
+void issue_for(const std::vector<std::string>& addresses, const ClusterFile& cluster, Secrets& secrets,
+               const Path& authority_key) {
+  const Key key = load_key(cluster.key_file(), text_of(secrets, kKeyName));
+  secrets[kCertificateName] = sign_hosts(addresses, key, load_authority(secrets, authority_key)) +
+                              read_certificates(text_of(secrets, kCertificateName), 1, kMostCrossSigned);
+}
+
+void require_own_certificate(const ClusterFile& cluster, const Secrets& secrets, const Path& authority_key) {
+  if (!is_signed_by(text_of(secrets, kCertificateName), load_authority(secrets, authority_key)))
+    fail(Fault::kFailed,
+         "the hosts' certificate was not issued with {}, so nothing has changed: someone with the token may "
+         "have replaced it. Check the nodes in {}, and run `prefixsort cluster sync --authority-key FILE`",
+         authority_key.string(), cluster.path.string());
 }
 
 // A local cluster has no other hosts, and release 0.3.0 kept the key there too.
@@ -231,7 +246,7 @@ void create_secrets(const ClusterFile& cluster, const std::optional<Path>& autho
   const Key key = create_key();
   write_file(cluster.authority_file(), sign_authority(authority, authority));
   write_file(cluster.key_file(), key_text(key));
-  write_file(cluster.certificate_file(), sign_hosts(cluster, key, authority));
+  write_file(cluster.certificate_file(), sign_hosts(named_addresses(cluster), key, authority));
 }
 
 Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& given) {
@@ -243,49 +258,62 @@ Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& g
   return path;
 }
 
+bool has_authority_key(const ClusterFile& cluster, const std::optional<Path>& given) {
+  return exists(authority_key_path(cluster, given));
+}
+
+std::optional<std::string> describe_unnamed_host(const ClusterFile& cluster, const Secrets& secrets) {
+  const auto unnamed = unnamed_hosts(text_of(secrets, kCertificateName), named_addresses(cluster));
+  if (unnamed.empty()) return std::nullopt;
+  return fmt::format(
+      "{} was put into {} without the authority's key, so the certificate lacks it. If that host is yours, "
+      "run `prefixsort cluster sync --authority-key FILE`. If not, give its node another address",
+      unnamed[0], cluster.path.string());
+}
+
 void check_hosts_are_named(const ClusterFile& cluster, const Secrets& secrets, const Path& authority_key) {
-  const std::string& text = text_of(secrets, kCertificateName);
-  if (!is_signed_by(text, load_authority(secrets, authority_key)))
-    fail(Fault::kFailed,
-         "the hosts' certificate was not issued with {}, so nothing has changed: someone with the token may "
-         "have replaced it. Check the nodes in {}, and run `prefixsort cluster sync --authority-key FILE`",
-         authority_key.string(), cluster.path.string());
-  if (const auto unnamed = unnamed_hosts(text, named_addresses(cluster)); !unnamed.empty())
-    fail(Fault::kFailed,
-         "{} would get the new secrets, but was put into the cluster file without the authority's key, so "
-         "nothing has changed. If that host is not yours, give its node another address in {}. Either way, "
-         "run `prefixsort cluster sync`, and then this again",
-         unnamed[0], cluster.path.string());
+  require_own_certificate(cluster, secrets, authority_key);
+  if (const auto doubt = describe_unnamed_host(cluster, secrets))
+    fail(Fault::kFailed, "nothing has changed, since the new secrets would go to every node: {}", *doubt);
 }
 
-void issue_certificate(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key) {
-  const Key key = load_key(cluster.key_file(), text_of(secrets, kKeyName));
-  secrets[kCertificateName] = sign_hosts(cluster, key, load_authority(secrets, authority_key)) +
-                              read_certificates(text_of(secrets, kCertificateName), 1, kMostCrossSigned);
+void issue_certificate(const ClusterFile& before, const ClusterFile& cluster, Secrets& secrets,
+                       const Path& authority_key) {
+  require_own_certificate(cluster, secrets, authority_key);
+  const std::vector<std::string> old = named_addresses(before);
+  std::vector<std::string> addresses = named_addresses(cluster);
+  std::erase_if(addresses, [&](const std::string& address) {
+    return std::ranges::count(old, address) > 0 &&
+           !unnamed_hosts(text_of(secrets, kCertificateName), {address}).empty();
+  });
+  issue_for(addresses, cluster, secrets, authority_key);
 }
 
-bool can_mend_certificate(const ClusterFile& cluster, const Secrets& secrets,
-                          const std::optional<Path>& authority_key) {
-  const std::string& text = text_of(secrets, kCertificateName);
-  if (authority_key && !is_signed_by(text, load_authority(secrets, *authority_key))) return true;
-  return !unnamed_hosts(text, named_addresses(cluster)).empty() &&
-         (authority_key || exists(authority_key_path(cluster, {})));
+bool mend_certificate(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key) {
+  const bool is_own =
+      is_signed_by(text_of(secrets, kCertificateName), load_authority(secrets, authority_key));
+  if (is_own && !describe_unnamed_host(cluster, secrets)) return false;
+  issue_for(named_addresses(cluster), cluster, secrets, authority_key);
+  return true;
 }
 
 void name_new_hosts(const ClusterFile& before, const ClusterFile& cluster, Secrets& secrets) {
-  const std::vector<std::string> old = checked_addresses(before);
-  const std::set<std::string> known(old.begin(), old.end());
-  std::vector<std::string> addresses = checked_addresses(cluster);
-  std::erase_if(addresses, [&](const std::string& address) { return known.contains(address); });
-  const std::vector<std::string> unnamed = unnamed_hosts(text_of(secrets, kCertificateName), addresses);
-  if (unnamed.empty()) return;
+  const auto unnamed_among = [&](const auto& addresses_of) {
+    const std::vector<std::string> old = addresses_of(before);
+    const std::set<std::string> known(old.begin(), old.end());
+    std::vector<std::string> addresses = addresses_of(cluster);
+    std::erase_if(addresses, [&](const std::string& address) { return known.contains(address); });
+    return unnamed_hosts(text_of(secrets, kCertificateName), addresses);
+  };
+  const std::vector<std::string> unnamed = unnamed_among(checked_addresses);
   const Path key = authority_key_path(cluster, {});
-  if (!exists(key))
+  if (!unnamed.empty() && !exists(key))
     fail(Fault::kMissing,
          "the certificate does not name {}, and the authority's key is not at {}, so nothing has changed: "
          "first run `prefixsort cluster sync --authority-key FILE`",
          unnamed[0], key.string());
-  issue_certificate(cluster, secrets, key);
+  if (!unnamed.empty() || (exists(key) && !unnamed_among(named_addresses).empty()))
+    issue_certificate(before, cluster, secrets, key);
 }
 
 void renew_authority(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key) {
@@ -296,7 +324,8 @@ void renew_authority(const ClusterFile& cluster, Secrets& secrets, const Path& a
   write_for_owner(canonical(authority_key), key_text(authority.key) + read_file(authority_key));
   secrets[kAuthorityName].insert(0, sign_authority(authority, authority));
   secrets[kKeyName] = key_text(key);
-  secrets[kCertificateName] = sign_hosts(cluster, key, authority) + sign_authority(authority, old) +
+  secrets[kCertificateName] = sign_hosts(named_addresses(cluster), key, authority) +
+                              sign_authority(authority, old) +
                               read_certificates(text_of(secrets, kCertificateName), 1, kMostCrossSigned - 1);
 }
 

@@ -73,6 +73,7 @@ bool has_secrets_of(const ClusterFile& cluster, const pb::ConfigBundle& bundle) 
 // Nodes read the list of created tokens from the bundle, and nothing else reads it.
 bool has_secrets_for_etcd(const ClusterFile& cluster, pb::ConfigBundle bundle) {
   bundle.mutable_secrets()->erase(kGrantsName);
+  bundle.mutable_secrets()->erase(kDoubtedGrantsName);
   return has_secrets_of(cluster, bundle);
 }
 
@@ -114,10 +115,11 @@ pb::ConfigBundle without_grants(const pb::ConfigBundle& restored, const Path& cl
   if (restored.confirmed() == 0 || parse_grants(secrets[kGrantsName]).empty()) return restored;
   log("tokens_in_doubt",
       "the data folder is a copy or was empty, and {} is read-only, so created tokens are valid only if "
-      "another host has kept their list: otherwise run `prefixsort cluster sync` from a current folder, or "
+      "another host has kept their list: otherwise run `prefixsort cluster sync` where the authority's key "
+      "is, or "
       "create them again",
       cluster_path.parent_path().string());
-  secrets[kGrantsName] = format_grants({});
+  secrets[kDoubtedGrantsName] = std::exchange(secrets[kGrantsName], format_grants({}));
   pb::ConfigBundle bundle = next_bundle(restored, restored.cluster_file(),
                                         ClusterFile::parse(cluster_path, restored.cluster_file()), secrets);
   bundle.set_confirmed(restored.confirmed() - 1);

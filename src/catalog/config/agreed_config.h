@@ -10,6 +10,10 @@
 
 namespace prefixsort {
 
+// Among a bundle's secrets, but never a file: the created tokens that nodes have put in doubt. The next
+// change drops them, unless it vouches for them.
+constexpr const char* kDoubtedGrantsName = "doubted-grants";
+
 // What a node runs: the last bundle that it has from the keepers, and a lease that shows it to be current.
 // An edit of the host's cluster file changes neither (journal/agreed-configuration.md). Thread-safe, and the
 // public const methods never touch a disk.

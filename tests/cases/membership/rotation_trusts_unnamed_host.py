@@ -24,5 +24,9 @@ def show(control, host=9):
     if control or status == 0:
         return control == (status != 0), f"rotate exits {status}: {said[-300:]}"
     c.must("cluster", "sync")
+    c.must("cluster", "add", c.host(5))
+    if c.attempt("cluster", "rotate")[0] == 0:
+        return True, "a plain sync or an add has named that host"
+    c.must("cluster", "sync", "--authority-key", c.admin + ".ca-key.pem")
     c.must("cluster", "rotate")
     return c.host(host) not in said, f"rotate says: {said}"
