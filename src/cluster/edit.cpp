@@ -368,7 +368,8 @@ void name_former_keepers(const ClusterFile& own, const pb::ConfigBundle& base, p
 
 pb::ConfigBundle with_secrets(const ClusterFile& own, const pb::ConfigBundle& base, uint64_t revision,
                               const std::function<void(Secrets&)>& change) {
-  ClusterFile file = file_of(base, own);
+  // Not `file_of`, since a node beside a read-only folder has its secrets elsewhere than the file says.
+  ClusterFile file = ClusterFile::parse(own.path, base.cluster_file());
   file.revision = revision;
   Secrets secrets(base.secrets().begin(), base.secrets().end());
   change(secrets);
