@@ -221,3 +221,15 @@ def test_an_answered_line_deletes_its_capture_and_no_other(shared_cluster, tmp_p
         assert line not in left and set(left) <= set(before)
         for gone in set(before) - set(left) - {line}:
             assert capture_of(gone) == capture_of(line), (line, gone)
+
+
+def test_corrections_join_the_row_of_appends(shared_cluster, tmp_path):
+    line = "org,a)/ 20220101000000 http://a.org/ text/html 200 D - - {} 7 a.gz\n"
+    shared_cluster.run("submit", tmp_path.name, "-u", "--keep", "1", stdin=line.format(0).encode())
+    collection = Collection(shared_cluster, tmp_path.name)
+    for length in 1, 1, 2, 1, 3:
+        collection.post(line.format(length))
+        assert collection.query(url="a.org") == line.format(length)
+    assert shared_cluster.run("rollback", tmp_path.name, "1", check=False).returncode == 1
+    shared_cluster.run("rollback", tmp_path.name, "1", "--discard-appended")
+    assert collection.query(url="a.org") == line.format(0)

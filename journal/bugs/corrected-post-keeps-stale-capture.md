@@ -12,4 +12,4 @@ Hiding the older line in answers could not work, since a table does not say whic
 
 **Test.** The case `corrected-post-keeps-stale-capture`, and `tests/test_outback.py`.
 
-**Cost.** A post by a token that may write pays a look-up for each line, or one scan for neighbours. One that replaces a line pays a second merge, which counts towards `--keep`. Between the two commits a reader sees both lines. If the removal fails, the post gets a 503 that says to send it again.
+**Cost.** A post by a token that may write pays a look-up for each line, or one scan for neighbours. One that replaces a line pays a second merge. Between the two commits a reader sees both lines. If the removal fails, the post gets a 503 that says to send it again.

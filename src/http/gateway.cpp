@@ -70,6 +70,7 @@ Gateway::Gateway(const ClusterFile& cluster, HostNode host)
       turns_(turns_of(cluster)),
       lookup_turns_(turns_of(cluster)),
       removal_turns_(std::max<size_t>(turns_of(cluster) / 4, 1)),
+      checking_turns_(std::max<size_t>(turns_of(cluster) / 2, 1)),
       long_stays_(max_connections_ * 7 / 8),
       transfers_(max_connections_ * 3 / 4),
       most_upload_threads_(std::min<size_t>(2 * (cluster.threads + 1), turns_of(cluster) / 2)),
@@ -161,6 +162,8 @@ Gateway::Slot Gateway::take_lookup_turn() {
 }
 
 Gateway::Slot Gateway::take_removal_turn() { return removal_turns_.take(kWaitForTurn, "removals"); }
+
+Gateway::Slot Gateway::take_checking_turn() { return checking_turns_.take(kWaitForTurn, "posts"); }
 
 Gateway::Slot Gateway::take_listing_turn() { return listing_turns_.take(kWaitForTurn, "lists"); }
 

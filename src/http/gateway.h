@@ -49,6 +49,8 @@ class Gateway {
   Slot take_lookup_turn();
   // The memory to find and upload the lines that a request removes. Posts that have turns may wait for it.
   Slot take_removal_turn();
+  // The memory to look up the lines of a short post, which may replace others.
+  Slot take_checking_turn();
   // The memory to list jobs, tables or the like, which is a share of the leader's.
   Slot take_listing_turn();
   // The right to keep a connection for long. Some connections are always left for look-ups.
@@ -97,6 +99,7 @@ class Gateway {
   Quota turns_;
   Quota lookup_turns_;
   Quota removal_turns_;
+  Quota checking_turns_;
   Quota listing_turns_{2};
   Quota long_stays_;
   Quota short_stays_{max_connections_ / 16};

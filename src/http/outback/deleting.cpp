@@ -108,7 +108,7 @@ uint64_t delete_captures(const ApiCall& call) {
   if (NamedCaptures(call, body).find().empty() && !is_behind_job) return 0;
   const ParkedText parked(call, std::move(body));
   turn = Gateway::only_place_of(turn);
-  return remove_in_turn(call, [&] {
+  return remove_in_turn(call, Remover::kDelete, [&] {
     const std::string text = parked.read();
     return NamedCaptures(call, text).find();
   });

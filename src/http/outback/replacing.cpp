@@ -1,10 +1,12 @@
 #include "http/outback/replacing.h"
 
 #include <map>
+#include <thread>
 
 #include "base/ascii.h"
 #include "client/append.h"
 #include "format/codec.h"
+#include "http/http_error.h"
 #include "http/outback/answer.h"
 #include "http/outback/captures.h"
 #include "http/outback/stored_lines.h"
@@ -82,6 +84,17 @@ class StaleLines {
   bool has_more_ = false;
 };
 
+// A post that has committed is not turned away. Its client would only send it again.
+Gateway::Slot await_slot(const ApiCall& call, Gateway::Slot (Gateway::*take)()) {
+  for (const auto check = call.watch_client();; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    try {
+      return (call.gateway.*take)();
+    } catch (const HttpError&) {
+      check();
+    }
+  }
+}
+
 }  // namespace
 
 void Replacer::note(std::string_view lines) {
@@ -100,16 +113,23 @@ void Replacer::spill() {
 void Replacer::remove_replaced() try {
   constexpr size_t kMostBytesWithoutTurn = 64 << 10;
   constexpr size_t kMostBatchBytes = 4 * kMostSmallPostBytes;
-  if (!spilled_.is_open()) {
+  if (!spilled_.is_open() && held_.size() <= kMostBytesWithoutTurn) {
     if (held_.empty()) return;
-    const bool is_short = held_.size() <= kMostBytesWithoutTurn;
-    const Gateway::Slot place = is_short ? call_.gateway.take_polling_place() : nullptr;
-    return remove_replaced_by(
-        std::move(held_), is_short ? call_.gateway.take_removal_turn() : call_.gateway.take_turn(), place);
+    const Gateway::Slot place = await_slot(call_, &Gateway::take_polling_place);
+    return remove_replaced_by(std::move(held_), await_slot(call_, &Gateway::take_checking_turn), place);
+  }
+  if (!spilled_.is_open()) {
+    Gateway::Slot turn;
+    try {
+      turn = call_.gateway.take_turn();
+    } catch (const HttpError&) {
+      spill();  // for a long wait
+    }
+    if (turn) return remove_replaced_by(std::move(held_), std::move(turn), nullptr);
   }
   // From the end, so that the last line of a capture stays.
   for (size_t end = offsets_.size() - 1; end > 0; --end) {
-    Gateway::Slot turn = call_.gateway.take_turn();
+    Gateway::Slot turn = await_slot(call_, &Gateway::take_turn);
     std::string lines;
     unpack(spilled_.read_at(offsets_[end - 1], offsets_[end] - offsets_[end - 1]), kMostBatchBytes, lines);
     remove_replaced_by(std::move(lines), std::move(turn), nullptr);
@@ -133,7 +153,7 @@ void Replacer::remove_replaced_by(std::string lines, Gateway::Slot turn, Gateway
     has_more = stale.has_more();
     return found;
   };
-  while (remove_in_turn(call_, find) > 0 && has_more) continue;
+  while (remove_in_turn(call_, Remover::kPost, find) > 0 && has_more) continue;
 }
 
 }  // namespace prefixsort

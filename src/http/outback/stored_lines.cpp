@@ -93,12 +93,14 @@ ParkedText::ParkedText(const ApiCall& call, std::string text) {
   file_.write_at(0, text);
 }
 
-uint64_t remove_in_turn(const ApiCall& call, const std::function<std::set<std::string>()>& find) {
+uint64_t remove_in_turn(const ApiCall& call, Remover remover,
+                        const std::function<std::set<std::string>()>& find) {
   constexpr uint64_t kSortBytes = 16 << 20;
-  const pb::JobSpec spec =
+  pb::JobSpec spec =
       JobRequest{
           .table = call.names[0], .patience = "1m", .priority = "high", .allow_empty = true, .merge = true}
           .to_spec();
+  if (remover == Remover::kPost) spec.set_mirror(append_spec(call.names[0], false).mirror());
   const UploadOptions options{.scratch = call.gateway.scratch(), .runs_on_node = true};
   Upload upload(call.client, spec, nullptr, options);
   size_t count = 0;
@@ -125,6 +127,8 @@ uint64_t remove_in_turn(const ApiCall& call, const std::function<std::set<std::s
   if (count == 0) {
     cancel_job(call.client, upload.job());
   } else {
+    // Only now, since a job that begins as an append holds no place while it loads, and may remove nothing.
+    if (remover == Remover::kPost) upload.set_posts({});
     await_commit(call.client, upload.submit());
   }
   return count;

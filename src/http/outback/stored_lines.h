@@ -25,9 +25,13 @@ class ParkedText {
   File file_;
 };
 
+// A post's removal joins the row of appends, and so counts towards no `--keep`.
+enum class Remover : uint8_t { kDelete, kPost };
+
 // Removes the lines that `find` gives once the table's earlier jobs have ended, and returns how many they
 // were. Later jobs and posts wait meanwhile. The caller holds a place and no turn; `find` is run in one.
-uint64_t remove_in_turn(const ApiCall& call, const std::function<std::set<std::string>()>& find);
+uint64_t remove_in_turn(const ApiCall& call, Remover remover,
+                        const std::function<std::set<std::string>()>& find);
 
 // Other than an append.
 bool has_open_job(const ApiCall& call);
