@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/disk_call.h"
 #include "base/error.h"
@@ -38,13 +39,20 @@ bool is_on_server(const std::string& path) {
   return ::statfs(path.c_str(), &system) == 0 && may_be_networked(system.f_type);
 }
 
-// 0 if it is absent, or on this machine's own disk.
+// 0 on this machine's own disk. A new server may lack the root's folder, so the nearest one above it counts.
 uint64_t server_depth(const std::string& root) {
   if (is_s3_url(root)) return 1;
+  std::string folder = root;
   struct stat status{};
-  if (const DiskCall call(Storage::kOutput); !is_on_server(root) || ::stat(root.c_str(), &status) != 0)
-    return 0;
-  return mount_depth(listed_file(root, status), Storage::kOutput);
+  {
+    const DiskCall call(Storage::kOutput);
+    while (::stat(folder.c_str(), &status) != 0) {
+      if (errno != ENOENT || folder.size() < 2) return 0;
+      folder.resize(folder.rfind('/', folder.size() - 2) + 1);
+    }
+    if (!is_on_server(folder)) return 0;
+  }
+  return mount_depth(listed_file(folder, status), Storage::kOutput);
 }
 
 }  // namespace
