@@ -83,6 +83,47 @@ Holders' replies now carry the clock. That was timed only on a machine at a load
 
 So a look-up that calls a holder costs about what it did. One that a node answers from its own copy or its popular pages still needs a round trip after it has come, since nothing else can show that the machine has stood still. With 8M on four nodes, `/keys` took 108 to 126 in 0.8.0, 163 to 197 with a call for each batch, and 151 to 164 now.
 
+## The later fixes
+
+The same method, on new input. The first run of 0.8.0 in the first table was short of CPU on its host.
+
+Look-ups, CDX requests and appends ran on 5c2b46d2, by the commands above.
+
+| Figure | Size | 0.8.0 | With the fixes |
+|---|---|---|---|
+| `/keys` a second | 8M | 34,028, 48,286, 51,050 | 38,460, 29,176, 27,107 |
+| | 400M | 20,152, 32,750, 28,737 | 29,222, 28,167, 25,720 |
+| `/cdx` a second | 8M | 39,729, 44,385, 39,611 | 33,785, 28,855, 27,858 |
+| | 400M | 19,454, 29,796, 27,802 | 28,552, 24,461, 24,995 |
+| Median ms, at 1,000 a second | 8M | 0.23, 0.21, 0.26 | 0.33, 0.39, 0.40 |
+| | 400M | 0.44, 0.22, 0.26 | 0.37, 0.39, 0.42 |
+| Resumed listing, ms | 10,000 | 65, 54, 52 | 74, 107, 80 |
+| | 1,000,000 | 689, 625, 672 | 1,525, 1,719, 2,016 |
+| Delete of 1,000, ms | 10,000 | 537, 391, 433 | 111, 106, 104 |
+| | 1,000,000 | 566, 574, 554 | 135, 166, 186 |
+| Posts a second, one writer | 64M | 18, 16, 17 | 17, 16, 15 |
+| 32 writers | 64M | 297, 297, 285 | 312, 291, 296 |
+
+By the medians, a cluster now answers 27 to 40% fewer look-ups a second on the small table, and 2 to 10% fewer on the large one. A resumed listing takes up to 2.6 times as long, and a large delete under a third as long.
+
+Backups and many files ran on 25896969.
+
+    sudo python3 -m bench.backups --nodes 16 --size SIZE --seed 83 --mbit 100 --merges 1
+    python3 -m bench.many_files --files N --bytes N000 --shared --nodes 8 --rounds 2
+
+| Step | Size | Seconds, 0.8.0 | With the fixes |
+|---|---|---|---|
+| First backup | 32M | 0.11, 0.15, 0.17 | 0.22, 0.15, 0.27 |
+| | 1G | 0.63, 0.97, 1.07 | 1.05, 1.17, 1.18 |
+| Backup of 1% more | 32M | 0.19, 0.16, 0.13 | 0.16, 0.15, 0.15 |
+| | 1G | 0.35, 0.82, 0.78 | 0.88, 0.93, 0.99 |
+| Restore | 32M | 0.13, 0.15, 0.14 | 0.17, 0.14, 0.15 |
+| | 1G | 1.57, 1.79, 1.98 | 1.65, 1.74, 1.70 |
+| Appended night on `--shared` files | 2,000 | 0.11, 0.12, 0.11 | 0.11, 0.11, 0.13 |
+| | 50,000 | 0.73, 0.67, 0.63 | 0.75, 0.64, 0.83 |
+
+A backup of 1G takes a fifth longer, and a night on 50,000 files about a tenth, which is within the runs' spread.
+
 ## Not timed
 
-S3, `verify`, repairs, moves, changes of the cluster, and `--local` nights with many files.
+S3, `verify`, repairs, moves, changes of the cluster, `--local` nights with many files, new files on NFS or FUSE (which are read twice), posts to `/outback` with a token that may write, and `takedown add`.

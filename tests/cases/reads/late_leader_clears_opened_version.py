@@ -5,6 +5,7 @@ is.
 A reader keeps its version for 30 s without a word, so `cat` must print all of it."""
 
 import glob
+import os
 import signal
 import subprocess
 import time
@@ -29,7 +30,7 @@ def show(control):
     began = time.monotonic()
     reader = subprocess.Popen(c.argv("cat", "t"), stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     assert reader.stdout
-    first = reader.stdout.raw.read(1)
+    first = os.read(reader.stdout.fileno(), 1)
     reader.send_signal(signal.SIGSTOP)
     shell("nft flush chain inet t o")
     for name in [] if control else [node["name"] for node in nodes if node["name"] != leader]:
