@@ -293,7 +293,9 @@ LiveFiles TableManager::live_files() {
 
 void TableManager::rebalance(int64_t now_ms, bool settled) {
   if (is_repairing_ || !settled) disturbed_ms_ = now_ms;
-  if (!jobs_.open.empty()) last_job_ms_ = now_ms;
+  // Appends never end, so moves do not wait for them.
+  const auto is_append = [&](uint64_t job) { return context_.records.job(job).is_append(); };
+  if (!std::ranges::all_of(jobs_.open, is_append)) last_job_ms_ = now_ms;
   const bool has_jobs = now_ms - last_job_ms_ < hastened(kMoveDelayMs);
   if (!has_jobs || last_without_jobs_ms_ == 0) last_without_jobs_ms_ = now_ms;
   const bool yields = has_jobs && now_ms - last_without_jobs_ms_ < hastened(kYieldToJobsMs);
