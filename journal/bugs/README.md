@@ -9,6 +9,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [On whole-second times, a file that arrives just after a listing fails the job](arrival-in-listings-second-fails-job.md)
 - [Folders that arrive among busy ones fail a running job](arrivals-among-busy-folders-fail-job.md)
 - [Arrivals fail a job whose folder is named through a link](arrivals-behind-link-fail-job.md)
+- [Arrivals failed a job where machines have copies and several nodes](arrivals-fail-job-on-own-copies.md)
 - [A folder that is renamed into place fails a running job](arriving-folder-fails-a-job.md)
 - [A folder that is renamed into place and then marked fails a running job](arriving-folder-with-marker-fails-job.md)
 - [A power cut and a new file failed a job](blackout-and-new-file-fail-job.md)
@@ -23,6 +24,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A file that is moved during a node's second look is lost](file-moved-in-second-look-is-lost.md)
 - [A sorted file that is moved to a down node is read again](file-moved-to-down-node-is-doubled.md)
 - [A stale view with deleted files wins while folders arrive](fuller-stale-view-fails-busy-job.md)
+- [A file that grows while a `--local` job waits fails it](growing-file-fails-waiting-local-job.md)
 - [A line added to a common file doubled the table](grown-common-file-doubles-table.md)
 - [A late node reads common files again if they have changed](late-node-doubles-changed-file.md)
 - [A late node reads common files again if their reader has lost its mount](late-node-doubles-files-of-unmounted-node.md)
@@ -37,13 +39,16 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [`--local` refuses different files on separate FUSE stores](local-refuses-alike-fuse-files.md)
 - [`--local` on S3 reads only one node's objects if they look alike](local-s3-objects-of-one-size-are-lost.md)
 - [Overlapping `--local` patterns on S3 double an object](local-s3-overlap-is-doubled.md)
+- [A mapped write on the file server committed a blend](mapped-write-on-server-commits-blend.md)
 - [Writes through a mapping commit as a blend](mapped-writes-commit-as-a-blend.md)
 - [An old file that moved between nodes was committed twice](moved-old-file-is-doubled.md)
 - [A growing file fails a `--local` job that waits for a node](new-file-fails-waiting-local-job.md)
+- [An object that was moved past each listing was lost](object-dodges-every-listing.md)
 - [One file under two paths, or on two nodes, is read twice](one-file-is-read-twice.md)
 - [The only fresh machine is silent, and a job commits short](paused-fresh-machine-commits-short.md)
 - [Two files with one inode number are taken for one](pooled-disks-lose-a-file.md)
 - [A queued job read a node that had been retired](queued-job-reads-retired-node.md)
+- [A renamed folder mixed two releases where machines have copies](renamed-folder-mixes-copies.md)
 - [Another account's mapped write commits as a blend](resting-mapped-write-commits-blend.md)
 - [A night lacked the keys of a node that was drained while down](retired-node-input-left-out.md)
 - [A rewrite within one second commits as a blend](rewrite-within-a-second-commits-blend.md)
@@ -70,6 +75,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 ## A disk or a catalogue went back in time, or was another's
 
 - [One disk of an abandoned history undid a restored cluster](abandoned-history-undoes-restored-cluster.md)
+- [`cluster recover --accept-loss` loses a write that only the lost machine had](accepted-loss-undoes-takedown.md)
 - [Another catalogue overwrites the real one](another-catalogue-overwrites-the-real-one.md)
 - [A delta that is put back over its rewritten file counts as a copy](backup-over-flattened-file.md)
 - [A power cut brought cleared files back](blackout-revives-cleared-backup.md)
@@ -77,6 +83,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A power cut undid a sort in place](blackout-undoes-sort-in-place.md)
 - [Three machines that lose one in a blackout, or four that lose two, wait for an operator](blackout-waits-for-operator.md)
 - [A change of keepers named the read leases only once](change-of-keepers-forgets-leases.md)
+- [A clock that is set back while its node is down delays checks](clock-set-back-delays-checks.md)
 - [One folder of a cluster that was made from a backup replaced the original's catalogue](clone-folder-overwrites-catalogue.md)
 - [A copied folder counted before it was synced](copied-folder-counts-unsynced.md)
 - [A folder that was copied over another kept that one's tokens, or turned back into it](copied-folder-keeps-old-record.md)
@@ -86,12 +93,16 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [etcd stays down after a restore](etcd-stays-down-after-a-restore.md)
 - [A node left its secrets on another cluster's data folder](foreign-folder-gets-secrets.md)
 - [After a rollback of all machines with their memory, one machine's later state undid writes](fork-within-a-term.md)
+- [Disks that were given up, and one machine's snapshot, undo a commit](given-up-disks-and-machine-snapshot.md)
 - [Disks that were given up, and one snapshot, undo a commit](given-up-disks-outvote-a-commit.md)
+- [A leader that had been given up listed a removed table](given-up-leader-lists-removed-table.md)
 - [One machine's later snapshot undoes a rollback of all](later-machine-snapshot-undoes-rollback.md)
 - [One machine's later snapshot, with a gap in it, undid a rollback of all](later-snapshot-with-gap-undoes-rollback.md)
 - [A backup from many elections after a rollback undid confirmed writes](many-elections-hide-abandoned-history.md)
 - [A new catalogue takes the old founding](new-catalogue-takes-the-old-founding.md)
+- [Old foreign folder is taken over](old-foreign-folder-is-taken-over.md)
 - [Rebuilt first hosts shut out the keepers that had the catalogue](rebuilt-first-hosts-found-new-catalogue.md)
+- [Hosts that are all rebuilt from the first folder serve an empty catalogue](rebuilt-first-hosts-serve-empty-catalogue.md)
 - [`cluster recover` cannot rescue a minority of the keepers](recover-cannot-rescue-a-minority.md)
 - [`recover` lost a commit beside a restored keeper](recover-hides-a-restored-keeper.md)
 - [Restarted keepers vouched for one that lagged](restarted-keepers-vouch-for-lagging-one.md)
@@ -105,11 +116,14 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A rolling restart made a node serve an old view](rolling-restart-revives-old-view.md)
 - [One wrong bit in one etcd member deletes a table](rot-in-etcd-deletes-a-table.md)
 - [A snapshot with its memory undid a write, on three machines](snapshot-with-memory-undoes-a-write.md)
+- [The snapshot of a sole keeper undoes a rollback of all](sole-keepers-snapshot-undoes-rollback.md)
+- [An etcd member with lost entries now and then took over a minute to rejoin](stuck-member-rejoins-late.md)
 - [After a restore, a new takedown passed for one that was lost](takedown-numbers-return-after-restore.md)
 - [Two restores of one backup drew the same epoch](two-restores-draw-one-epoch.md)
 
 ## Hosts disagreed on the cluster file or the secrets
 
+- [One machine's later snapshot brought a revoked token back](abandoned-secrets-undo-revocation.md)
 - [A drain hung behind a keeper that was down](add-makes-dead-node-keeper.md)
 - [Hosts that were added without a quorum undid a revocation](added-hosts-outvote-revocation.md)
 - [A change that began in a network cut brought back a revoked token](change-across-healed-cut-revives-token.md)
@@ -132,12 +146,14 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [`rotate --finish` could report success and end nothing](finish-beside-new-token-ends-nothing.md)
 - [A first edit could put two machines on one host by its name](first-edit-by-name-doubles-host.md)
 - [`cluster sync` erased the first edit of a copy without a word](first-edit-erased-by-sync.md)
+- [A frozen machine serves a rotated token on its node port](frozen-vm-serves-rotated-token.md)
 - [A given-up host outranked the cluster long after `recover`](given-up-host-outranks-lone-survivor.md)
 - [A host that was given up came back and undid `cluster recover`](given-up-host-undoes-recover.md)
 - [Given-up hosts formed a second cluster after a rotation](given-up-hosts-serve-after-rotation.md)
 - [A cluster that had grown stopped with the loss of one rack](grown-cluster-stops-with-one-rack.md)
 - [The highest revision of the cluster file won, whatever it was made from](highest-revision-undoes-changes.md)
 - [A host that returned during `recover` undid it](host-back-during-recover-undoes-it.md)
+- [A token that was created over HTTP changed `secrets` in everyone's cluster file](http-token-moves-everyones-secrets.md)
 - [An interrupted move of keepers left revocations needing the former ones](interrupted-move-needs-former-keepers.md)
 - [An interrupted `rotate` kept the old tokens, or cut the nodes off from etcd](interrupted-rotation.md)
 - [A node that was out of descriptors kept a revoked token](lack-of-descriptors-keeps-revoked-token.md)
@@ -151,6 +167,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Moving the data folders needed every keeper](moved-folders-need-every-keeper.md)
 - [Nodes went on calling a moved node at its old address](moved-node-still-called-at-old-address.md)
 - [An edit of `secrets` broke the next rotation](moved-secrets-stop-rotation.md)
+- [Moving the data folders to new disks ended all created tokens](new-disks-end-created-tokens.md)
 - [Two `cluster add`s from a stale copy undid a change](offline-adds-undo-change.md)
 - [An old folder on a running host stopped the cluster](old-folder-on-running-host-stops-cluster.md)
 - [The old token could fetch the new secrets during a rotation](old-token-fetches-new-secrets.md)
@@ -171,13 +188,18 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Cluster commands that ran as root left secrets which the node could not read](root-leaves-unreadable-secrets.md)
 - [A repeated rotation locks out a node](rotate-again-locks-out-node.md)
 - [A rotation left the kept authority's key useless](rotate-strands-authority-key.md)
+- [`cluster rotate --finish` made sound nodes count as lost](rotation-fails-backups.md)
+- [A rotation sent the new secrets to a host that a stolen token had added](rotation-trusts-unnamed-host.md)
 - [A damaged record of the secrets stopped a local cluster](rotten-record-stops-local-cluster.md)
 - [A second upgrade undoes changes to the cluster](second-upgrade-undoes-changes.md)
 - [A job outlasted its patience if a node did not know its leader](stale-node-cannot-reach-added-leader.md)
 - [A node that could not store the cluster file failed its HTTP requests](stale-node-fails-http.md)
 - [A keeper's start moved an etcd member to a host without etcd](start-moves-member-to-host-without-etcd.md)
+- [Anything that listened at a beacon port passed for a waiting etcd member](stranger-passes-for-waiting-member.md)
+- [After a restore, `cluster sync` undid later changes of tokens](sync-after-restore-undoes-new-tokens.md)
 - [`sync` hid a first edit that put two machines on one host](synced-first-edit-doubles-host.md)
 - [Turning on TLS stopped a running cluster](tls-edit-stops-running-cluster.md)
+- [A change of tokens beside a full host made `recover` fail](token-change-on-full-host-bars-recover.md)
 - [Two added hosts that never started could not be taken out](two-unstarted-hosts-block-each-other.md)
 - [An etcd member that was given back could not rejoin](undone-move-bars-etcd-members.md)
 - [An upload never used a node that was down when it began](upload-ignores-returned-node.md)
@@ -210,9 +232,12 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A damaged continuation token commits a table short](s3-damaged-token-commits-short.md)
 - [A bit that a disk changed went into an export to S3](s3-export-spool-is-unchecked.md)
 - [A cache's bad copy of an S3 object commits as keys](s3-lasting-damage-commits.md)
+- [Lasting damage to an S3 object with no hash commits](s3-lasting-damage-without-checksum.md)
 - [A cache's bad range commits if the object seems to have no checksum](s3-md5-like-uuid-is-unchecked.md)
 - [An S3 object that does not match its MD5 commits](s3-wrong-md5-is-accepted.md)
 - [A delta's second copy counted without being read from its disk](sent-delta-not-read-back.md)
+- [Slips that nothing would have caught](slips-that-nothing-checked.md)
+- [One failed sync stopped a node, and setting a file aside was not synced](store-syncs-in-the-wrong-places.md)
 - [An unchecked list of paths was not counted](unchecked-path-list-not-counted.md)
 - [A repaired delta was laid on a damaged layer](verify-misses-layers-below-unreadable-delta.md)
 - [`verify` passed with a rotten older version](verify-reads-one-version.md)
@@ -225,9 +250,11 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A down node hides a full disk](down-node-hides-full-disk.md)
 - [A drain succeeded although the other disks were filled](drain-succeeds-on-full-disks.md)
 - [A change of tokens that failed on a full disk stopped all commands](failed-token-change-stops-rm.md)
+- [Failing jobs used up the reserve that `rm` needs](failing-jobs-use-up-the-reserve.md)
 - [One full disk under eight nodes failed jobs](full-disk-of-many-nodes-fails-jobs.md)
 - [One machine's full disk failed a restore](full-disk-of-many-nodes-fails-restore.md)
 - [A full disk stops `cluster up`](full-disk-stops-cluster-up.md)
+- [A full disk stopped the first `cluster up` after 0.6.0](full-disk-stops-first-up.md)
 - [A node with a read-only cluster folder could not start on a full disk](full-disk-stops-read-only-host.md)
 - [Full disks stop etcd, and with it `rm` and reads](full-disks-stop-etcd.md)
 - [A full disk kept a node from starting](full-disks-stop-restart.md)
@@ -238,6 +265,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A killed client's upload held up `rm` and a drain](killed-upload-holds-room.md)
 - [A last copy on a full or read-only disk was never copied off it](last-copy-stayed-on-a-full-disk.md)
 - [One lucky copy restarted a wait for room](lucky-copy-restarts-wait-for-room.md)
+- [A mirror needs room for both forms of a table](mirror-needs-room-for-both-forms.md)
 - [A mirror that does not fit never ends](mirror-without-room-never-ends.md)
 - [Files that 0.4.0 set aside are never taken back](nameless-files-are-never-taken-back.md)
 - [etcd could not restart on a disk without inodes](no-inodes-no-etcd-after-restart.md)
@@ -254,21 +282,32 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 ## A hang, a pause or a cut met the wrong wait
 
 - [An append ignored its patience while there was no leader](append-ignores-patience-without-leader.md)
+- [The manual's HAProxy dropped every node while there was no leader](balancer-drops-nodes-without-leader.md)
+- [An upload that is paused during a blackout is taken for dead](blackout-drops-paused-upload.md)
+- [A job waits if the bound cannot pay to do without a node](bound-cannot-pay.md)
 - [A cancelled job's download holds up the next job](cancelled-s3-read-holds-next-job.md)
 - [A cut of the client fails an upload after 30 s](client-cut-fails-upload.md)
+- [A correction during a drain stopped posts](correction-during-drain-stops-posts.md)
 - [One crawling route held up a backup](crawling-host-holds-up-backup.md)
 - [One crawling route held up a restore](crawling-host-holds-up-restore.md)
 - [A cut of 27 s failed `load --local`](cut-fails-local-load.md)
 - [A dead disk failed a `--local` job without waiting](dead-disk-fails-local-job-at-once.md)
 - [A dead disk fails `load --local` at once](dead-disk-fails-local-load.md)
 - [A dead leader with the only source cost a job all of its patience](dead-leader-costs-small-merge-all-patience.md)
+- [A dead link to the leader broke slow downloads and posts](dead-link-cuts-slow-download.md)
+- [A dead link to the leader hung look-ups of a spread table](dead-link-fails-spread-lookups.md)
 - [One dead node cost a small job all of `--patience`](dead-node-costs-all-patience.md)
 - [A lost node failed a merge with a long removal list](dead-node-fails-merge-with-removals.md)
 - [One long-dead machine slowed every election](dead-node-slows-every-election.md)
+- [Delete behind slow append stops posts](delete-behind-slow-append-stops-posts.md)
+- [A delete beside small posts stopped both](delete-beside-small-posts-stops-both.md)
 - [A delete held posts behind other tables' jobs](delete-holds-posts-behind-other-tables.md)
+- [A drain stopped posts until all was copied](drain-stops-posts-until-all-is-copied.md)
+- [A disk that died under a load failed it at once](dying-disk-fails-local-load.md)
 - [The first append waited for other tables' sorts](first-append-waits-for-other-sort.md)
 - [A machine that was frozen with its clocks accepted a revoked token](frozen-vm-accepts-ended-token.md)
 - [A machine that was frozen with its clocks served stale reads](frozen-vm-serves-stale-reads.md)
+- [A short cut ended all reads until etcd returned](healed-cut-ends-leaderless-reads.md)
 - [Long lists hang on a node whose disk hangs](hung-disk-hangs-long-lists.md)
 - [Look-ups hang on a node whose disk hangs](hung-disk-hangs-lookups.md)
 - [One hung disk of three held a job](hung-disk-of-three-holds-job.md)
@@ -279,7 +318,9 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A hung read waits on while others keep its link busy](hung-read-waits-on-busy-link.md)
 - [Sorts that hang on one mount fail all other jobs](hung-sorts-fail-other-jobs.md)
 - [A keeper never caught up under steady appends](keeper-never-catches-up-under-appends.md)
+- [A node that could open no file for a second failed a shared job](lack-of-descriptors-fails-job.md)
 - [A large append ignored its patience](large-append-ignores-patience.md)
+- [Large delete stops posts](large-delete-stops-posts.md)
 - [A large post to a hung node stopped its table](large-post-to-hung-node-stops-table.md)
 - [Over slow links, a large takedown deposed the leader](large-takedown-deposes-leader.md)
 - [If DNS was late at boot, nodes exited with 2 and stayed down](late-dns-stops-nodes.md)
@@ -290,22 +331,29 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A leader that could open no connections kept office](leader-without-dialling-stops-cluster.md)
 - [The leader's dead disk stopped all posts](leaders-dead-disk-stops-all-posts.md)
 - [A live node behind a restarted proxy was called crashed](live-node-called-crashed.md)
+- [A leader whose log was on its hung disk stopped all jobs](log-on-hung-disk.md)
 - [A read of a long key fails on a thin link](long-key-fails-on-thin-link.md)
 - [Look-ups hang as a disk begins to hang](lookups-as-disk-begins-to-hang.md)
+- [A lost rack slowed its neighbour's look-ups](lost-rack-stops-neighbours-lookups.md)
+- [Machines that are frozen together serve stale reads](machines-frozen-together-serve-stale-reads.md)
 - [Many records slow an election](many-records-slow-election.md)
 - [A mount that hangs between two reads is never noticed](mount-hangs-between-reads.md)
 - [A new leader gave up a paused client's upload after 7 s](new-leader-drops-paused-upload.md)
+- [A new leader kept a dead load's room from its retry](new-leader-keeps-dead-load.md)
 - [A node stayed down long after a cut had healed](node-stays-down-after-healed-cut.md)
 - [A node that could not dial out held a `--local` night beyond its patience](node-that-cannot-dial-out-holds-night.md)
 - [A node with very many files stays down in silence](node-with-many-files-stays-down.md)
 - [A node that cannot dial out holds up a job with removals](node-without-dialling-holds-removals.md)
+- [Other tables' copies stopped posts](other-tables-copies-stop-posts.md)
 - [Other tables' posts failed a waiting append](other-tables-posts-fail-waiting-append.md)
 - [A pause of two other nodes fails the drain of a healthy one](pause-of-others-fails-drain.md)
 - [A paused node stopped a table's posts for a minute](paused-gateway-stops-posts-for-a-minute.md)
 - [A paused holder of a `--remove` list stalled the job](paused-holder-stalls-removal-list.md)
 - [A job failed while the holders of its `--remove` list were paused](paused-holders-fail-removals.md)
+- [Paused readers held up another reader of long keys](paused-readers-hold-up-cat.md)
 - [A paused upload lost the version that it built on](paused-upload-loses-its-base.md)
 - [A machine that lost power cost a small job all of `--patience`](power-loss-costs-all-patience.md)
+- [A client that had lost power held its table after its machine was back](power-loss-of-leader-and-client-holds-retry.md)
 - [`recover` gave up before etcd had begun anew](recover-with-one-added-host-gives-up-early.md)
 - [A cut that resets connections fails an upload](rejecting-cut-fails-upload.md)
 - [Loading a dataset again waits for a crawling disk](reload-waits-for-crawling-disk.md)
@@ -314,16 +362,22 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A rolling restart and a drain fail a paused upload](restarts-drop-paused-load.md)
 - [A keeper that had returned from a cut took seconds to count again](returned-keeper-does-not-count-yet.md)
 - [`token revoke` failed without etcd, although it had taken effect](revoke-needs-etcd.md)
+- [Scattered appends stalled later commits](scattered-appends-stall-later-commits.md)
 - [A reset late in a slow read fails it](short-cut-fails-slow-read.md)
+- [A short stall of the disk refused a long look-up](short-disk-stall-refuses-lookup.md)
 - [A short pause of two nodes failed a `load` that was wholly stored](short-pause-fails-stored-load.md)
 - [A short pause of two nodes fails an upload that is wholly stored](short-pause-fails-stored-upload.md)
+- [A slow link to etcd's leader costs a sound leader its office](slow-etcd-link-deposes-leader.md)
 - [A slow large append stopped the small ones](slow-large-append-stops-small-ones.md)
 - [A sort of two named pipes never ended](sort-of-two-pipes-never-ends.md)
+- [Reads of a spread table that had lost a node waited for an election](spread-reads-wait-for-election.md)
 - [A very slow HTTPS upload is closed](steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](steady-slow-transfer-is-closed.md)
+- [A node that could not be called delayed every change](uncallable-reader-delays-changes.md)
 - [A node that could not be dialled cost a job 49 s](undiallable-node-costs-a-job.md)
 - [A `--local` job waited for ever for a node that could not be dialled](undiallable-node-outlasts-patience.md)
 - [A drain that was undone never ended](undone-drain-never-ends.md)
+- [Reads wait after a leader dies in the middle of a change](unsettled-write-holds-reads.md)
 - [A hung input root fails jobs that do not use it](unused-hung-root-fails-jobs.md)
 - [A view of a busy table never opened](view-of-busy-table-never-opens.md)
 
@@ -350,7 +404,9 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Readers that lose their link hold up look-ups](lost-readers-hold-reply-room.md)
 - [Readers that lose their link hold up another reader of long keys](lost-readers-hold-up-cat.md)
 - [Many posts at once took the leader past its memory](many-posts-at-once-pass-memory.md)
+- [Many takedowns barred a restore with as much memory](many-takedowns-bar-equal-restore.md)
 - [A mixed load takes nodes past `--memory`](mixed-load-passes-memory.md)
+- [A cluster that is restored onto smaller hosts passes their `--memory`](move-to-too-little-memory.md)
 - [A new leader kept expired ids of appends](new-leader-keeps-expired-append-ids.md)
 - [Repeated fields passed the memory limit](outback-fields-take-memory.md)
 - [Lists of parts blocked look-ups while there was no leader](part-lists-block-leaderless-lookups.md)
@@ -362,6 +418,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Requests took a node past its memory before they had a turn](requests-take-memory-before-their-turn.md)
 - [A CDX scan outlived its client](scan-outlives-its-client.md)
 - [Short reads kept every version of a busy table](short-reads-refuse-appends.md)
+- [Slow clients of look-ups refused other look-ups](slow-lookups-refuse-lookups.md)
 - [Readers behind one slow link slow the whole cluster](slow-readers-block-lookups.md)
 - [Slow small downloads refuse look-ups](slow-small-downloads-refuse-lookups.md)
 - [A small table or part waited for slow downloads](small-part-waits-for-transfers.md)
@@ -377,17 +434,21 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A long takedown kept the leader from answering](takedown-starves-the-leader.md)
 - [Each view had its own copy of a takedown](views-copy-takedown-past-memory.md)
 - [Many views with takedowns stalled the leader](views-with-takedowns-stall-leader.md)
+- [Waiting deletes refuse all transfers](waiting-deletes-refuse-all-transfers.md)
 - [Jobs that waited for a node all run at once](waiting-jobs-all-run.md)
 - [Waiting large posts refused all transfers](waiting-large-posts-refuse-all-transfers.md)
+- [Committed posts got 503 under load](write-token-fails-committed-posts.md)
 
 ## A request acted twice, or out of order with another
 
+- [A repeat that was delayed before its first look was stored twice](cut-off-repeat-is-doubled.md)
 - [A delete behind a job left its captures](delete-behind-job-leaves-capture.md)
 - [A deposed leader went on serving old versions and taken-down keys](deposed-leader-serves-stale-reads.md)
 - [A job that is refused after its upload frees its request id](failed-upload-job-frees-its-request-id.md)
 - [An identical retry was refused](identical-retry-refused.md)
 - [`If-Match` overwrote a table that had another ETag](if-match-passes-to-another-table.md)
 - [`--if-version` passed on another table of the same name](if-version-passes-to-another-table.md)
+- [A late post undid a delete, and a late delete a post](late-post-undoes-delete.md)
 - [A lift during an upload applies to half the input](lift-during-upload-commits-half.md)
 - [After a `lift`, every night lacked the keys](lifted-keys-never-return.md)
 - [A committed job was later called cancelled](old-commit-called-cancelled.md)
@@ -395,6 +456,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A request id that release 0.4.0 had stored took other input](old-request-id-takes-other-input.md)
 - [After a restore, an open read lent its takedown to new ones](open-read-lends-lost-takedown.md)
 - [An open upload kept all lifted takedowns of its table](open-upload-keeps-lifted-takedowns.md)
+- [A paused node stored a post that had been repeated elsewhere](paused-node-doubles-post.md)
 - [A queued `merge` committed across a `rollback` or `rm`](queued-merge-survives-rollback.md)
 - [A refused post was committed later](refused-post-is-committed-later.md)
 - [A refused upload hid a later commit from the metrics](refused-upload-hides-later-commit.md)
@@ -405,6 +467,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A restored append was called discarded](restored-append-is-called-discarded.md)
 - [A retry with the same lines is refused if they come another way](retry-from-standard-input-is-refused.md)
 - [One `rm` or `rollback` acted twice](rm-or-rollback-acts-twice.md)
+- [A rollback failed an append that was still uploading](rollback-fails-uploading-append.md)
 - [A default `rollback` brought back a version that had been undone](rollback-picks-undone-version.md)
 - [A slow repeat of a large append was stored twice](slow-repeat-of-large-append-is-doubled.md)
 - [A small HTTP merge survived a rollback](small-http-merge-survives-rollback.md)
@@ -428,12 +491,16 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A node that joined a job late, and crashed, is not named](late-node-crash-not-named.md)
 - [A `lift` in mid-job spoilt the report](lift-spoils-report.md)
 - [Lists of chunks could pass the byte bound](lists-of-chunks-can-pass-the-bound.md)
+- [`ls` counts a copy that has just been lost](ls-counts-a-lost-copy.md)
+- [Many takedowns break restores bound](many-takedowns-break-restores-bound.md)
 - [With no fault, a merge failed every time: "the bound cannot pay"](merge-cannot-pay-with-no-fault.md)
+- [A merge counted its dropped input as added and removed](merge-counts-dropped-input-as-changed.md)
 - [A new leader called an earlier restart a crash](new-leader-calls-earlier-restart-crash.md)
 - [A new leader counted repeated bytes as first trips](paused-leader-hides-repeats.md)
 - [`per_node` had no input after a late change of leader](per-node-input-zero-after-leader-change.md)
 - [`job status` does not say why a fourth job waits](queued-job-names-no-cause.md)
 - [`repeated_bytes` missed ranges after all nodes restarted](repeated-bytes-miss-restarts.md)
+- [A report counts bytes that a fresh cut holds up](report-counts-bytes-of-fresh-cut.md)
 - [A report counted bytes that were stuck behind a cut](report-counts-bytes-stuck-at-cut.md)
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](report-counts-unsent-bytes.md)
@@ -445,6 +512,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A finished report shrank when the leader restarted](report-shrinks-after-leader-change.md)
 - [A restart from before a job was reported as a crash in it](restart-before-job-called-crash.md)
 - [A short step of the clock hid a failed job](short-clock-step-hides-failed-job.md)
+- [Part of a repeated recovery file was said to count as replication](spare-repeats-count-as-replication.md)
 - [A node that was still starting was called crashed](starting-node-called-crashed.md)
 - [`unmatched` was wrong after a takedown, and marked exact](unmatched-after-takedown.md)
 - [`unmatched` was too high around merges under a takedown](unmatched-in-merges-under-takedowns.md)
@@ -452,7 +520,9 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 ## An export's nodes disagreed on its place or its state
 
+- [Dead or paused exports left files that refused later ones](dead-export-leaves-claim.md)
 - [Drained machines sent an export to the old mount](drained-machines-send-export-to-old-mount.md)
+- [An export of a view could not be repeated once its uploads had expired](expired-view-export-never-ends.md)
 - [An export cannot resume on a node with another account number](export-cannot-resume-under-other-uid.md)
 - [An export ignored its folder's default ACL](export-ignores-folders-default-acl.md)
 - [After a crash of the S3 server an export can never be finished](export-is-stuck-after-server-crash.md)
@@ -463,6 +533,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Two exports mix if the server ignores `If-None-Match`](exports-mix-if-condition-is-ignored.md)
 - [With the real folder full, an export lands on an old mount](full-folder-sends-export-to-old-mount.md)
 - [A paused publisher spoils a later export](paused-publisher-spoils-a-later-export.md)
+- [A view that was made anew exported its former tables](remade-view-exports-old-tables.md)
 - [The repeat of a stopped export refused its own files](repeat-of-stopped-export-fails.md)
 - [An export to S3 lands in another store](s3-export-lands-in-other-store.md)
 - [An export of a view to S3 could not be finished](s3-export-of-view-cannot-finish.md)
@@ -476,6 +547,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A CDXJ line that is not clean Unicode had no fields](cdxj-line-loses-its-fields.md)
 - [`collapse` gave equal lines once although they lacked its field](collapse-drops-copies-without-field.md)
 - [A filter on the whole line gave nothing if it had a colon](colon-in-line-filter-is-ignored.md)
+- [Corrected post keeps stale capture](corrected-post-keeps-stale-capture.md)
 - [A delete ignored CDXJ's other fields](delete-ignores-other-cdxj-fields.md)
 - [Deleting an answered line removed nothing](delete-of-answered-line-removes-nothing.md)
 - [A delete spared submitted captures](delete-spares-submitted-captures.md)
@@ -483,6 +555,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A folder's takedown left its own page](folder-takedown-leaves-its-pages.md)
 - [A header swallowed a posted file](header-swallows-posted-file.md)
 - [URLs that are not ASCII reached cdx_toolkit garbled](json-garbles-urls.md)
+- [Long bad line is not skipped](long-bad-line-is-not-skipped.md)
 - [A misspelt negated filter kept all lines](misspelt-negated-filter-keeps-all.md)
 - [A revisit a few lines after its original stayed unresolved](near-revisit-is-not-resolved.md)
 - [A null method misfiled a capture](null-method-misfiles-capture.md)
@@ -493,19 +566,24 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A domain query left out its host's ports](outback-domain-omits-ports.md)
 - [Filters tested other values than were answered](outback-filter-misses-shown-values.md)
 - [A text filter missed fields with line ends](outback-text-filter-misses-lines.md)
+- [Pages gave captures that one long query collapses](pages-repeat-collapsed-captures.md)
+- [Pages shift when their table changes](pages-shift.md)
 - [cdx_toolkit ended early, with no error](paging-ends-silently.md)
+- [Posted digest doubles submitted capture](posted-digest-doubles-submitted-capture.md)
 - [pywb was given another capture than it asked for](pywb-gets-another-capture.md)
 - [pywb missed a form with a line end and a literal escape](pywb-misses-form.md)
 - [pywb found no captures of an IPv6 address](pywb-misses-ipv6-host.md)
 - [A repeated type spoils a CDX line's URL](repeated-type-spoils-url.md)
 - [Resuming dropped resolved revisits](resume-key-drops-resolved-revisits.md)
 - [A resume key skipped a capture](resume-key-skips-a-capture.md)
+- [A revisit had another original on a page](revisit-differs-between-pages.md)
 - [Filters ran before `resolveRevisits`](revisits-resolved-after-filter.md)
 - [Seeks read all hidden lines](seek-reads-all-hidden-lines.md)
 - [A space in a WARC's name moved a CDX line's fields](space-in-warc-name-shifts-columns.md)
 - [Spaces shifted the seven columns](spaces-shift-seven-columns.md)
 - [A star in a body found other requests](star-in-body-finds-other-requests.md)
 - [A takedown shifted pinned pages](takedown-shifts-pinned-pages.md)
+- [Ten columns pass for eleven](ten-columns-pass-for-eleven.md)
 - [A CDX type with two parameters spoils the URL](type-with-two-parameters-spoils-url.md)
 - [An unclear line deleted other captures](unclear-delete-takes-other-captures.md)
 - [An unknown field, or 14 columns, silently gave too few lines](unknown-field-gives-few-lines.md)
@@ -521,6 +599,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A broken S3 answer with status 200 is not retried](broken-s3-answer-is-not-retried.md)
 - [A busy etcd member deposed the leader](busy-etcd-deposes-leader.md)
 - [An etcd member with a zeroed log or a short database never rejoins](damaged-etcd-never-rejoins.md)
+- [A post by HTTP/1.0 that closed its sending side got no answer](half-closed-post-gets-no-answer.md)
 - [Half-renewed credentials failed a job](half-renewed-credentials-fail-job.md)
 - [HTTP/1.0 was refused from 32 KiB on](http-1-0-refused-early.md)
 - [An early etcd 3.4 could not be read after a large takedown](large-etcd-page-stops-elections.md)
@@ -530,6 +609,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Renewing the credentials file in place failed a job](renewed-credentials-fail-job.md)
 - [A server that streams whole objects in chunks is refused](s3-chunked-whole-answer-refused.md)
 - [An ETag that is no MD5 fails a job](s3-etag-that-is-no-md5-fails-job.md)
+- [A made-up ETag of parts fails a job on a sound object](s3-made-up-etag-of-parts-fails-job.md)
 - [One flipped bit from S3 fails a job](s3-one-flipped-bit-fails-job.md)
 - [An object that the server unpacks commits short](unpacked-object-commits-short.md)
 - [A write that is sent during a pause of etcd does not act](write-during-etcd-pause-does-not-act.md)
@@ -556,6 +636,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [No leader on a disk without hard links](no-hard-links-no-leader.md)
 - [Fields that end in NUL passed for UTF-16](nul-ended-fields-pass-for-utf16.md)
 - [Numbers with a leading zero were octal](padded-numbers-are-octal.md)
+- [A page behind a blank gzip member committed as keys](page-behind-blank-member-commits.md)
 - [A page behind a long comment committed as keys](page-behind-comment-commits-as-keys.md)
 - [A takedown's reason was limited in bytes](reason-is-limited-in-bytes.md)
 - [A report that was reformatted stopped the next night](reformatted-report-is-refused.md)
@@ -586,18 +667,25 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 - [A backup deleted an operator's file](backup-deletes-foreign-file.md)
 - [Empty spans piled up until a restore was refused](backup-of-dated-keys-cannot-be-restored.md)
+- [A backup that went to an old mount was forgotten](backup-on-old-mount-is-forgotten.md)
 - [One command made backups without end](backup-that-cannot-delete-never-ends.md)
 - [One unreadable list stopped all backups](bad-sector-stops-all-backups.md)
 - [A cleared place kept a removed URL](cleared-place-keeps-removed-url.md)
+- [A damaged list of takedowns was dropped by the next backup](damaged-list-drops-takedowns.md)
 - [A failed backup's claim blocked all later ones](failed-backup-blocks-all-later-ones.md)
 - [A failed backup of a live table filled its place](failed-backup-of-live-table-fills-its-place.md)
+- [A place that was named through a link was restored from an old mount](linked-place-restores-old-mount.md)
 - [A place inside another stopped that one's backups](nested-place-breaks-other-tables-backups.md)
 - [One machine's misreading failed every restore](one-hosts-bad-cache-fails-restore.md)
 - [One machine's expired keys failed every restore](one-hosts-expired-keys-fail-restore.md)
+- [An old copy of a place was restored under another of its names](other-name-restores-old-copy.md)
+- [A read-only copy of the backups could not be restored](read-only-copy-cannot-be-restored.md)
 - [A restore dropped the guard on appended lines](restore-drops-append-guard.md)
 - [A restore deleted kept versions](restore-lowers-keep.md)
 - [A restore onto a view left an open job](restore-onto-view-leaves-open-job.md)
+- [A damaged list of takedowns barred the backups of a restored cluster](restored-takedowns-bar-backup.md)
 - [Removing a table failed its running backup](rm-fails-running-backup.md)
+- [The cluster that made a backup restored an older copy of its place](same-cluster-restores-old-copy.md)
 - [A stray folder stopped all clearing](stray-folder-stops-clearing.md)
 - [A lost mount left a confirmed backup without a piece](unmount-during-backup-loses-its-piece.md)
 
@@ -606,15 +694,21 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [An amended takedown barred a restore](amended-takedown-bars-restore.md)
 - [No backup had a view's takedown](backup-lacks-view-takedown.md)
 - [Carried takedowns barred all restores](backup-of-rebuilt-cluster-bars-restores.md)
+- [Counts tell a reader how many keys are hidden](counts-reveal-hidden-keys.md)
 - [The default input root held the cluster's secrets](default-input-root-has-the-secrets.md)
 - [`diff` forgot a takedown that one table had applied](diff-of-tables-forgets-applied-takedown.md)
+- [A download gave keys that were taken down after it began](download-outlives-takedown.md)
 - [A failed restore added takedowns](failed-restore-adds-takedowns.md)
 - [A table's first night refused takedowns](first-night-refuses-takedown.md)
 - [Lifted takedowns stayed in backups](lifted-takedown-stays-in-backups.md)
 - [A rebuilt cluster's backup ended earlier takedowns](older-backup-loses-its-takedowns.md)
 - [A page's takedown hid other pages' POST requests](page-takedown-hides-other-posts.md)
+- [Page takedown leaves its posts](page-takedown-leaves-its-posts.md)
 - [The manual's settings for pywb showed the token](pywb-setting-shows-the-token.md)
 - [A refused restore added takedowns](refused-restore-adds-takedowns.md)
+- [A download of a view that was made anew missed takedowns](remade-view-download-misses-takedown.md)
+- [Removed keys stayed on the disks](removed-keys-stay-on-disk.md)
+- [Restored view takedown drops keys](restored-view-takedown-drops-keys.md)
 - [A token for one table read another table's backup](token-reads-other-tables-backup.md)
 - [The rights on a view went by its name](view-rights-go-by-its-name.md)
 - [A view counted equal takedowns twice](view-shares-takedown-limit.md)
@@ -623,11 +717,13 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 ## A version or a file was wrongly kept, dropped or left unreadable
 
+- [An append drops a version of an older table](append-drops-version-of-older-table.md)
 - [A verified backup of long CDX lines could not be restored](appended-long-line-spoils-backup.md)
 - [Discarded appends were kept for ever](discarded-appends-are-kept-for-ever.md)
 - [Frequent elections kept a removed table](elections-keep-removed-table.md)
 - [A long CDX line committed a table that could not be read](long-cdx-line-commits-unreadable.md)
 - [Odd CDX lines stopped rewrites of sound files](odd-cdx-lines-stop-rewrites.md)
+- [Corrections pushed versions out of `--keep`](one-large-correction-ends-rollback.md)
 - [A version that only a reader held was not repaired](open-version-is-not-repaired.md)
 - [A file that was put back before its delta was deleted](put-back-layer-is-deleted.md)
 - [A rollback let an appended version go](rollback-drops-appended-version.md)
@@ -637,7 +733,9 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 ## Ranges or parts were uneven
 
 - [A table that grew in one place stopped splitting](growing-table-stops-splitting.md)
+- [Keys with a very long shared prefix stay on one node](long-shared-prefix-stays-on-one-node.md)
 - [Many hot keys piled a table on a few nodes](many-hot-keys-skew-ranges.md)
+- [No rebalance under appends](no-rebalance-under-appends.md)
 - [A table that had shrunk stopped splitting](shrunk-table-stops-splitting.md)
 - [A range that grew by small appends was not split](tiny-merges-never-split.md)
 - [The parts of a view's export were uneven](view-export-parts-uneven.md)
@@ -650,6 +748,8 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [The upgrade dropped keys that were hidden only in a view](upgrade-drops-keys-hidden-in-view.md)
 - [An upgrade failed an open job on tmpfs](upgrade-fails-open-job-on-tmpfs.md)
 - [A job that was open during an upgrade lost a file](upgrade-in-mid-sort-loses-a-file.md)
+- [An error page that 0.8.0 took as keys outlived the upgrade](upgrade-keeps-refused-page.md)
+- [Upgrade passes takedown limit](upgrade-passes-takedown-limit.md)
 
 ## Others
 
@@ -692,33 +792,3 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Several machines that go back together serve the earlier state](several-machines-go-back.md)
 - [A source that lies commits wrong keys](source-that-lies.md)
 - [A switched link mixed two nights where machines have copies](switched-link-mixes-copies.md)
-
-## Open, with no fix yet
-
-- [Balancer drops nodes without leader](balancer-drops-nodes-without-leader.md)
-- [Corrected post keeps stale capture](corrected-post-keeps-stale-capture.md)
-- [Dead link cuts slow download](dead-link-cuts-slow-download.md)
-- [Dead link fails spread lookups](dead-link-fails-spread-lookups.md)
-- [Drain stops posts until all is copied](drain-stops-posts-until-all-is-copied.md)
-- [Healed cut ends leaderless reads](healed-cut-ends-leaderless-reads.md)
-- [Large delete stops posts](large-delete-stops-posts.md)
-- [Long bad line is not skipped](long-bad-line-is-not-skipped.md)
-- [No rebalance under appends](no-rebalance-under-appends.md)
-- [Old foreign folder is taken over](old-foreign-folder-is-taken-over.md)
-- [Other tables copies stop posts](other-tables-copies-stop-posts.md)
-- [Page takedown leaves its posts](page-takedown-leaves-its-posts.md)
-- [Posted digest doubles submitted capture](posted-digest-doubles-submitted-capture.md)
-- [Scattered appends stall later commits](scattered-appends-stall-later-commits.md)
-- [Spread reads wait for election](spread-reads-wait-for-election.md)
-- [Ten columns pass for eleven](ten-columns-pass-for-eleven.md)
-- [Upgrade passes takedown limit](upgrade-passes-takedown-limit.md)
-- [Restored view takedown drops keys](restored-view-takedown-drops-keys.md)
-- [Half closed post gets no answer](half-closed-post-gets-no-answer.md)
-- [Many takedowns break restores bound](many-takedowns-break-restores-bound.md)
-- [Lost rack stops neighbours lookups](lost-rack-stops-neighbours-lookups.md)
-- [Append drops version of older table](append-drops-version-of-older-table.md)
-- [Waiting deletes refuse all transfers](waiting-deletes-refuse-all-transfers.md)
-- [Renamed folder mixes copies](renamed-folder-mixes-copies.md)
-- [Upgrade keeps refused page](upgrade-keeps-refused-page.md)
-- [Merge counts dropped input as changed](merge-counts-dropped-input-as-changed.md)
-- [Delete behind slow append stops posts](delete-behind-slow-append-stops-posts.md)
