@@ -54,6 +54,8 @@ class ClusterClient {
     return parse<Message>(ask_leader(request, options));
   }
 
+  // Whether a keeper has answered in the leader's place since that last did.
+  bool has_stand_in() const { return last_stand_in_ != kNoNode; }
   // Sends the request once. While a keeper stands in, that one passes it on too. It may get lost.
   void notify_leader(const pb::Request& request);
 

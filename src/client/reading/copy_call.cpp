@@ -104,7 +104,7 @@ bool CopyCall::poll(const Accept& accept, int64_t wait_ms) {
   } else if (steady_ms() < next_try_ms_) {
     return false;
   } else if (!ask_another() && (asked_ms_.empty() || steady_ms() - started_ms_ >= kLocateAfterMs)) {
-    look_for_copies();
+    look_for_copies(wait_ms > 0);
   }
   next_try_ms_ = steady_ms() + kLocateEveryMs;
   return false;
@@ -191,8 +191,8 @@ void CopyCall::note_failure(NodeId holder, const Error& error) {
   table_.client().network().call(holder, check.SerializeAsString(), {}, [](const Reply&) {});
 }
 
-void CopyCall::look_for_copies() {
-  const bool located = table_.locate(range_);
+void CopyCall::look_for_copies(bool may_wait) {
+  const bool located = (may_wait || !table_.client().has_stand_in()) && table_.locate(range_);
   const pb::RangeView view = table_.range(range_);
   const int64_t now_ms = steady_ms();
   const auto is_known = [&](NodeId holder) { return table_.client().knows(holder); };

@@ -22,7 +22,7 @@ class CopyCall {
   // Starts the clocks: time that the caller spent elsewhere is not held against a node.
   void start_waiting(int64_t hedge_ms = kLeastHedgeMs);
   // Hands replies to `accept` until it takes one without throwing. False if none came within about
-  // `wait_ms`. Throws when there is no hope left.
+  // `wait_ms`. With 0 it waits for no leader that is known to be late. Throws when there is no hope left.
   bool poll(const Accept& accept, int64_t wait_ms = kLeastHedgeMs);
   // Whether the range may have a spread copy, and every holder has failed or is overdue.
   bool wants_spread_copy() const;
@@ -37,7 +37,7 @@ class CopyCall {
   bool take(Calls::Finished& finished, const Accept& accept);
   void take_clock(NodeId holder, std::string& reply) const;
   void note_failure(NodeId holder, const Error& error);
-  void look_for_copies();
+  void look_for_copies(bool may_wait);
 
   OpenTable& table_;
   size_t range_;
