@@ -45,3 +45,24 @@ A model that had not written the change read it. It found five uses that could h
 
 Two triggers became narrower. `undone_drain_never_ends` pauses the waiting command during the undo, since a drain that ends before the undo is right; it still fails on 0.8.0.
 `blackout_and_new_file_fail_job` cuts the power once an input is open, so it no longer tries a cut during the listing. `blackout_in_listing_and_new_file` does that. The input is not fixed by then, so it accepts the table with or without the new file.
+
+## From 6edf3668 to 8ec49619
+
+Another model that did not write these changes judged them by reading; it built and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `faults/checker.py`, `faults/patrons.py`, a read that a takedown overtakes | Such a read may fail, which is forced. But any overlapping `takedown add` excuses it, even one of another table or of keys that the read does not want | **Looser.** To restore it, demand that the takedown applies to the table or view that is read, and hides a key within the read's bounds that it had not yet printed |
+| `config_simulation_test.cpp` | A step now waits for its rival. But a rival that is drawn while another runs is dropped, where it used to take its turn | **Looser,** slightly. To restore it, keep `rival_mutex_`, count the rivals that are due under `mutex_`, and wait until none is |
+| `versions_test.cpp` | `--keep 2` may hold 5 versions, not 4 | Forced: two jobs' versions, their last appends, and an earlier row that was current last but one. A new test demands that row, and bounds all |
+| `append_log_test.cpp` | Ids are kept for twice their time, or 20 s more in a full log | Forced. Both ends are checked as closely as before, and the bound on memory stands |
+| `read_lease_test.cpp` | Opened versions are keyed by reader too; the expected failure for a restarted keeper is gone | As strict: `reads/late_leader_clears_opened_version` demands it of the real program, unmarked |
+| `test_upgrade.py` | 0.7.0's files are read again, like those of older releases | Forced by the new rules of reading. The night after must still reuse all three |
+| `faults/clerks.py`, `faults/ledger.py` | Restored appends stay guarded against `submit` and `restore` | Forced, and exact both ways. That guard is not modelled for `rollback` |
+| `faults/checker.py`, `faults/steps.py` | Counts that are called exact must be; a killed client's job must have the version that its status gave | Stricter |
+| `connectors/s3_object_moved_during_listing_is_lost` | 1,000 skipped objects, since a short listing is no longer walked | Forced; it still asserts that its trigger fired |
+| `connectors/object_dodges_every_listing` | A parameter for its marked sibling | As strict. Its object now moves only if short listings are walked again |
+| `operator/resumed_export_keeps_lost_takedown` | The restore also deletes the hosts' copies of takedowns | Forced: the takedown would no longer be lost. The same demands |
+| `storage/queued_upload_not_repaired` | The slow file has old times, so it is still read once | As strict |
+| `new_file_fails_waiting_local_job`, `firewall_is_no_crash`, `mirror_without_room_never_ends`, `report_counts_bytes_stuck_at_cut`, `no_rebalance_under_appends` | A parameter for a sibling | As strict; the defaults are unchanged |
+| `later_machine_snapshot_undoes_rollback`, `late_leader_clears_opened_version`, `reads/_frozen.py`, `s3_stand_in.py`, `store_failing_calls_test.cpp`, `faults/appended.py`, `faults/leased.py`, `faults/trial.py` | Helpers take more options, and serve new tests. The checker skips only the table `steady`, whose writer checks it | As strict |

@@ -11,4 +11,6 @@ them apart until then. Doing the work again passes the bound in the second run, 
 
 That covers only jobs whose bound really is spent. A job goes by the bound that it has proven so far, and may wait needlessly: see [one-late-refusal-fails-merge](one-late-refusal-fails-merge.md).
 
+**The gap in that proof.** Another model found that it starts from a bound that is already spent, which is the job's own choice. The case has one fault, and a job is promised to keep enough of the bound to lose one node; nothing shows that no schedule could. The fix left to try is to open few ranges at first on all keys, as jobs with short prefixes do, or else to prove that even one range at a time cannot pay.
+
 **Test.** The case `bound-cannot-pay`, which is expected to fail. It misses if every job can pay.

@@ -1,6 +1,6 @@
 # Disks that were given up, and one machine's snapshot, undo a commit
 
-Found by a tester, a model. **It is open, and no fix exists.** The form with a snapshot of the data disk alone [is fixed](given-up-disks-outvote-a-commit.md).
+Found by a tester, a model. **It is open.** The form with a snapshot of the data disk alone [is fixed](given-up-disks-outvote-a-commit.md).
 
 **How it showed.** Of four machines, C and D were given up, and A and B confirmed a commit. After a blackout C and D returned, all of A returned to a snapshot, and B stayed down. The three served the old version.
 
@@ -24,5 +24,7 @@ That leaves refusing the commit. But a recovery after which two of four never wr
 | The folder that ran `recover` has a later revision than the nodes | It would guard only commands from that folder, and no reader over HTTP |
 
 The operator can rule the second history out: the manual says to start machines that were given up only while the cluster serves, or with empty disks.
+
+**The gap in that proof.** Another model found that it covers only a snapshot from t or later. In the case, A ran on beside C and D after its snapshot, so they can know that it went back, and no promise says that four machines serve with one gone back and another missing. The fix left to try is to wait for B whenever A is known to have gone back.
 
 **Test.** The case `given-up-disks-and-machine-snapshot`, which is expected to fail.

@@ -12,6 +12,8 @@ Left by [an earlier fix](file-moved-during-listing-is-lost.md), whose author, a 
 Take any run of a job on input without the object, which commits. Now add the object, and before each request move it to a place that this request does not cover. Every answer is the same as before, so the job commits again, without it.
 A prefix has no time that would show the moves. A folder has, but hidden files that come and go give the same times, and the manual asks writers to make those. A job that refused here would refuse every such input. Taking the requests in a random order only makes the moves less likely to fit.
 
+**The gap in that proof.** Another model found that it holds only where no request can show both places, and nothing reports moves. In the marked case all 1,000 other objects sort first, so the second page of a listing of all levels shows both; and on a local file system, inotify names each file that is moved. The fixes left to try are to read on in that listing, and to watch local folders during a walk.
+
 **Tests.** `connectors/object_dodges_every_listing` holds. `connectors/object_dodges_every_long_listing` has 1,000 more objects, and is marked. `s3_object_moved_during_listing_is_lost` got those too, since its trigger waits for a walk.
 
 **Cost.** A longer listing makes two more requests. A short one makes fewer.

@@ -1,6 +1,6 @@
 # A rotation sent the new secrets to a host that a stolen token had added
 
-Found by a model that read the code. **It is fixed for other hosts than the cluster's own. For the rest no fix exists.**
+Found by a model that read the code. **It is fixed for other hosts than the cluster's own. The rest is open.**
 
 **How it showed.** Someone with the token added a node to the cluster file, at an address of their choice. `cluster rotate` fetched that file without a word, and sent the new secrets to all of its nodes.
 
@@ -11,6 +11,8 @@ In a first version, any `add` or `sync` of the operator's then named all hosts, 
 
 **Why no fix exists for the rest.** An edit that needs no new name is open to anyone with the token: a root, a port, a further node on one of the cluster's hosts. Let a colleague make it from a copy of the folder in one history, and a thief with the same bytes in another.
 The first must outlast a rotation, and the second must not, but all messages are the same. The same holds for created tokens.
+
+**The gap in that proof.** Another model found that it leaves out refusing, which no promise forbids, and which `rotate` already does for a colleague's new host. The holder of the authority's key can tell the two edits apart. The fix left to try is that `rotate` shows the edits and created tokens which that key has not approved, and goes on only once it has.
 
 **Tests.** The cases `rotation-trusts-unnamed-host` and `sync-names-unnamed-host`. `stolen-tokens-edit-outlasts-rotation` is expected to fail.
 
