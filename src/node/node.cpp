@@ -33,7 +33,8 @@ bool is_read(const pb::Request& request) {
 // A leader may answer these by its lease alone. What it changes is fenced by the catalogue.
 bool shows_tables(const pb::Request& request) {
   return request.has_open_table() || request.has_list_tables() || request.has_list_versions() ||
-         request.has_view() || (request.has_takedown() && !request.takedown().has_piece());
+         (request.has_view() && !request.view().has_create() && !request.view().has_remove()) ||
+         (request.has_takedown() && !request.takedown().has_piece());
 }
 
 // A look-up names both of its bounds. `to` alone is no sign of one: a transfer sets it for a range's last
