@@ -97,7 +97,7 @@ class Composer {
 std::pair<uint64_t, uint64_t> source_of(uint64_t ordinal, std::span<const KeyFile* const> deltas) {
   for (const KeyFile* delta : deltas) {
     EditCursor edits(*delta);
-    const Shares shares = shares_by(edits, ordinal);
+    const DeltaShares shares = shares_by(edits, ordinal);
     ordinal = shares.parent_ordinal;
     if (!shares.is_own) continue;
     KeyFileCursor keys(*delta);

@@ -34,7 +34,7 @@ Ordinals SegmentSeeker::own_ordinals_of(std::string_view key, Ordinals kept) {
   return {edits_.before().added, edits_.before().added};
 }
 
-Shares shares_by(EditCursor& edits, uint64_t ordinal) {
+DeltaShares shares_by(EditCursor& edits, uint64_t ordinal) {
   edits.seek(&EditSums::ordinal, ordinal);
   const EditSums& before = edits.before();
   const bool is_own = !edits.is_past_end() && ordinal - before.added >= edits.after().kept;
@@ -42,19 +42,19 @@ Shares shares_by(EditCursor& edits, uint64_t ordinal) {
   return {kept + before.removed, ordinal - kept, is_own};
 }
 
-Shares SegmentSeeker::shares_at(uint64_t ordinal) {
-  return parent_ ? shares_by(edits_, ordinal) : Shares{0, ordinal, true};
+DeltaShares SegmentSeeker::shares_at(uint64_t ordinal) {
+  return parent_ ? shares_by(edits_, ordinal) : DeltaShares{0, ordinal, true};
 }
 
 std::string_view SegmentSeeker::key_at(uint64_t ordinal) {
   if (old_ && old_->seek_ordinal(ordinal)) return old_->entry().key;
   if (old_) fail(Fault::kCorrupt, "a delta does not fit its parent");
-  const Shares shares = shares_at(ordinal);
+  const DeltaShares shares = shares_at(ordinal);
   return shares.is_own ? own_->key_at(shares.own_ordinal) : parent_->key_at(shares.parent_ordinal);
 }
 
 uint64_t SegmentSeeker::position_of(uint64_t ordinal) {
-  const Shares shares = shares_at(ordinal);
+  const DeltaShares shares = shares_at(ordinal);
   const uint64_t below =
       parent_ ? parent_->position_of(shares.parent_ordinal) - edits_.before().removed_bytes : 0;
   return below + own_->position_of(shares.own_ordinal);

@@ -6,12 +6,12 @@
 namespace prefixsort {
 
 // How the keys before an ordinal divide between a delta and its parent.
-struct Shares {
+struct DeltaShares {
   uint64_t parent_ordinal;
   uint64_t own_ordinal;
   bool is_own;  // the key at that ordinal
 };
-Shares shares_by(EditCursor& edits, uint64_t ordinal);
+DeltaShares shares_by(EditCursor& edits, uint64_t ordinal);
 
 // Finds single keys, ordinals and positions in a segment that `has_positions`, and must outlive it. Each
 // answer costs at most a block of each layer, and less if it is near the one before.
@@ -27,7 +27,7 @@ class SegmentSeeker {
   uint64_t position_of(uint64_t ordinal);
 
  private:
-  Shares shares_at(uint64_t ordinal);
+  DeltaShares shares_at(uint64_t ordinal);
   // `kept` is the key's place among those that are kept of the parent.
   Ordinals own_ordinals_of(std::string_view key, Ordinals kept);
 
