@@ -52,7 +52,7 @@ Another model that did not write these changes judged them by reading; it built 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `faults/checker.py`, `faults/patrons.py`, a read that a takedown overtakes | Such a read may fail, which is forced. But any overlapping `takedown add` excuses it, even one of another table or of keys that the read does not want | **Looser.** To restore it, demand that the takedown applies to the table or view that is read, and hides a key within the read's bounds that it had not yet printed |
+| `faults/checker.py`, `faults/patrons.py`, a read that a takedown overtakes | Such a read may fail, which is forced. But any overlapping `takedown add` excuses it, even one of another table or of keys that the read does not want | **Looser.** To restore it, demand that the takedown applies to the table or view that is read, and hides a key within the read's bounds that it had not yet printed. `checker.py` has since come to demand the same table; the rest is still open |
 | `config_simulation_test.cpp` | A step now waits for its rival. But a rival that is drawn while another runs is dropped, where it used to take its turn | **Looser,** slightly. To restore it, keep `rival_mutex_`, count the rivals that are due under `mutex_`, and wait until none is |
 | `versions_test.cpp` | `--keep 2` may hold 5 versions, not 4 | Forced: two jobs' versions, their last appends, and an earlier row that was current last but one. A new test demands that row, and bounds all |
 | `append_log_test.cpp` | Ids are kept for twice their time, or 20 s more in a full log | Forced. Both ends are checked as closely as before, and the bound on memory stands |

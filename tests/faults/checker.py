@@ -304,7 +304,8 @@ class Checker:
         if event["kind"] == "submit":
             return is_merge(event) and (found_no_table(event) or self.was_undone(event, event["start"]))
         if TAKEN_DOWN in event["errors"]:
-            added = (one for one in self.of_kind("takedown") if "removed" in one)
+            added = (one for one in self.of_kind("takedown") if one["table"] == event.get("table"))
+            added = (one for one in added if "removed" in one)
             return any(one["start"] < event["end"] and event["start"] < one["end"] for one in added)
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]
 
