@@ -116,7 +116,7 @@ A plain majority still does for a cluster that has no catalogue yet, and for nod
 ## The simulation
 
 `src/cluster/config_simulation_test.cpp` runs the real commands against the real nodes' side, for three to six hosts in one process. A seed picks cuts, restarts, empty and old disks, lost calls and answers, commands that die in any round,
-rivals that run between two rounds, and `recover`. Each run ends with a rollback of all, after which one host returns from the abandoned history. No confirmed change may be missing from a later one, or after all have healed.
+rivals that run between two rounds, and `recover`. Those alone did not catch a plain majority in place of the quorum, in 24 seeds. So each run then has two majorities that share only a host which forgets in between, and ends with a rollback of all, after which one host returns from the abandoned history. No confirmed change may be missing from a later one, or after all have healed.
 
 A model of the protocol would have been quicker and exactly repeatable, but would have been a second copy of `edit.cpp`. Here threads decide the order of calls within a round. What keepers say of the catalogue is modelled, and keepers are not moved, which only cases cover.
 

@@ -105,6 +105,20 @@ class Simulation {
     heal();
   }
 
+  // Single faults seldom line up so: two majorities share only a host that forgets in between.
+  void forget_between_two_majorities() {
+    heal();
+    std::vector<NodeId> nodes = file_.keepers;
+    std::ranges::shuffle(nodes, random_);
+    const size_t minority = (nodes.size() - 1) / 2;
+    for (size_t at = 0; at < minority; ++at) set_cut_off(nodes[at], true);
+    await("a change", [&] { return change(0); });
+    for (size_t at = 0; at < 2 * minority; ++at) set_cut_off(nodes[at], at >= minority);
+    restart(nodes.back(), [&] { pick(2) == 0 ? empty_disks(nodes.back()) : restore(nodes.back(), "old"); });
+    change(1);
+    heal();
+  }
+
   // All go back in time and make a change. Then one returns with more changes, of the abandoned history.
   void return_from_abandoned_history() {
     heal();
@@ -309,6 +323,7 @@ TEST_P(ConfigSimulation, NoConfirmedChangeIsUndoneWithoutConsent) {
     SCOPED_TRACE(step);
     simulation.step();
   }
+  simulation.forget_between_two_majorities();
   simulation.return_from_abandoned_history();
 }
 
