@@ -3,7 +3,7 @@
 Seen once in 45 runs of a fault scenario, and then shown by a model. **It is open.** Nothing is lost.
 
 **How it showed.** Another program filled the link of the machine whose member led etcd, over about 20 s. The cluster's leader, on another machine, lost office in three runs of three. etcd had then elected another member, and a commit succeeded.
-A link that filled at once, or within 10 s, cost no office, in one run each.
+A link that filled at once, or within 10 s, cost no office, in one run each. The case, which watches for 30 s, showed it in two runs of six.
 
 **Cause,** by reading. Every renewal of the lease goes to etcd's leader, whichever member is asked, and has 2 s. While the delay grows slowly, that member's heartbeats still come evenly, so the others see no reason to elect.
 

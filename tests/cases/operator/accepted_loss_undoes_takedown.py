@@ -1,7 +1,7 @@
 """Of three machines, n2 misses a takedown, all of n0 returns to a snapshot, and n1 is given up with
 `--accept-loss`. In the control n0 keeps its disks."""
 
-from cases.rig.basics import shell
+from cases.rig.basics import shell, until
 from cases.rig.disks import Disk
 from cases.rig.hosts import HostCluster
 
@@ -27,7 +27,6 @@ def show(control):
     c.must("cluster", "add", c.host(3))  # if etcd has no quorum, recover needs a free machine
     c.install(3)
     c.start(3)
-    for _ in range(3):
-        if c.attempt("cluster", "recover", "--without", "n1", "--accept-loss", show=True)[0] == 0:
-            break
+    recover = "cluster", "recover", "--without", "n1", "--accept-loss"
+    until(lambda: c.attempt(*recover, show=True)[0] == 0, "a recovery, once all have started", 200)
     return (keys := c.must("cat", "t")) != b"", f"after a takedown of its only key, cat gives {keys!r}"

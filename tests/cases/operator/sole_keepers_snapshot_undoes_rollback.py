@@ -3,6 +3,9 @@ are rolled back to before it, and commit a table. After a power cut that one ret
 control it keeps its disk."""
 
 from cases.operator.later_machine_snapshot_undoes_rollback import SnapshotCluster
+from cases.rig.basics import until
+
+RECOVER = "cluster", "recover", "--without", "n1,n2", "--accept-loss"
 
 
 def show(control):
@@ -15,7 +18,7 @@ def show(control):
     c.must("cluster", "add", c.host(3))  # etcd needs a second member
     c.install(3)
     c.start(3)
-    c.must("cluster", "recover", "--without", "n1,n2", "--accept-loss", show=True, timeout=150)
+    until(lambda: c.attempt(*RECOVER, show=True)[0] == 0, "a recovery, once both have started", 200)
     c.stop(3)
     c.copy_disks("now", "tuesday", [0])
 
