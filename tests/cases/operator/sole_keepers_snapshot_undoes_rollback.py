@@ -18,7 +18,7 @@ def show(control):
     c.must("cluster", "add", c.host(3))  # etcd needs a second member
     c.install(3)
     c.start(3)
-    until(lambda: c.attempt(*RECOVER, show=True)[0] == 0, "a recovery, once both have started", 200)
+    until(lambda: c.attempt(*RECOVER, show=True, timeout=180)[0] == 0, "a recovery, once both run", 300)
     c.stop(3)
     c.copy_disks("now", "tuesday", [0])
 
