@@ -6,7 +6,7 @@ Found by a tester, a model. It came with the check of a root's identity in `rest
 
 **Cause.** The copy lacked the root's hidden file, and so looked like an old mount.
 
-**Fix.** The catalogue records each place's last backup. A place whose newest is that very one is not old, whatever its root looks like. A copy that is older is still refused at that path, and can be restored from any other.
+**Fix.** The catalogue records each place's last backup. A place whose newest is that very one is not old, whatever its root looks like. A copy that is older is still refused at that path, and can be restored from any other with `--backup N`.
 
 **Test.** The case `read-only-copy-cannot-be-restored`.
 

@@ -37,6 +37,12 @@ bool is_before(const pb::Backup& newest, const pb::LastBackup& own) {
          (own.series() == newest.series() && own.number() >= newest.number());
 }
 
+pb::Request series_request(uint64_t series) {
+  pb::Request request;
+  request.mutable_last_backup()->set_place(fmt::format("series {:x}", series));
+  return request;
+}
+
 }  // namespace
 
 BackupSteps::BackupSteps(ClusterClient& client, const std::string& place) : work(client, slots_of(client)) {
@@ -53,7 +59,7 @@ pb::BackupReply BackupSteps::run() {
   auto reply = parse<pb::BackupReply>(work.run_one(request(), step.has_publish() ? nullptr : warns));
   if (step.list()) {
     resolved_place_ = reply.place();
-    own_ = find_own_last();
+    own_ = find_own_last(newest_backup(reply.index()).series());
   }
   return reply;
 }
@@ -71,7 +77,7 @@ void BackupSteps::run_all(const std::map<uint64_t, NodeId>& tasks,
 
 pb::BackupIndex BackupSteps::find_newest() {
   Sightings seen = look();
-  own_ = find_own_last();
+  own_ = find_own_last(newest_backup(seen.index).series());
   if (is_before(newest_backup(seen.index), own_)) seen = look();  // that one may have been made just now
   if (step.restores() && !seen.last.empty()) admit_readers(newest_backup(seen.index), seen.last);
   return seen.index;
@@ -120,17 +126,20 @@ std::vector<pb::Request> BackupSteps::last_backup_requests() const {
   return requests;
 }
 
-pb::LastBackup BackupSteps::find_own_last() const {
+pb::LastBackup BackupSteps::find_own_last(uint64_t series) const {
   pb::LastBackup own;
   for (const pb::Request& request : last_backup_requests()) {
     const auto last = work.client().ask<pb::LastBackup>(request);
     if (last.unix_ms() > own.unix_ms()) own = last;
   }
-  return own;
+  // A name that this cluster has never backed up to may be a second mount, or a copy.
+  return own.number() != 0 || series == 0 ? own : work.client().ask<pb::LastBackup>(series_request(series));
 }
 
 void BackupSteps::record_as_last(const pb::Backup& backup) {
-  for (pb::Request& request : last_backup_requests()) {
+  std::vector<pb::Request> requests = last_backup_requests();
+  requests.push_back(series_request(backup.series()));
+  for (pb::Request& request : requests) {
     pb::LastBackup& last = *request.mutable_last_backup();
     last.set_root_identity(step.root().identity());
     last.set_series(backup.series());

@@ -37,7 +37,7 @@ class BackupSteps {
   pb::Request request() const;
   Sightings look();
   std::vector<pb::Request> last_backup_requests() const;
-  pb::LastBackup find_own_last() const;
+  pb::LastBackup find_own_last(uint64_t series) const;
   void admit_readers(const pb::Backup& newest, const std::map<NodeId, pb::Backup>& last_seen);
   bool are_most_witnesses(bool has_backups) const;
 
