@@ -134,7 +134,10 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   summary.set_removed_lines(summary.removed_lines() + left_out.keys);
   summary.set_removed_bytes(summary.removed_bytes() + left_out.bytes);
   // In a merge, the base's other keys all stay, unless -u has dropped their repeats.
-  if (base.is_input && kept.keys < read.keys) added_keys = std::min(added_keys + anew_keys, input.keys);
+  if (base.is_input && kept.keys < read.keys) {
+    added_keys = std::min(added_keys + anew_keys, input.keys);
+    report.set_changed_at_most(anew_keys > 0 && added_keys > 0);
+  }
   const uint64_t most_stayed =
       base.totals.keys - (base.is_input ? std::min(base_left_out, base.totals.keys) : 0);
   report.set_added_keys(std::max(added_keys, kept.keys - std::min(kept.keys, most_stayed)));

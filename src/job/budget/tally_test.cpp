@@ -82,6 +82,16 @@ TEST(Tally, CountsOnlyTheBasesKeysAsRemoved) {
   EXPECT_FALSE(report.changed_at_most());
 }
 
+TEST(Tally, SaysThatAUniqueMergesCountsAreOnlyALimitIfARangeWasSortedAnew) {
+  // The base has a, and the input a and c.
+  Finished finished = finish_ranges({{{"a", 2}, {"c", 1}}}, {}, 1);
+  *finished.files.attempts[0].metadata.mutable_input()->mutable_totals() =
+      to_message(totals_of({{"a", 1}, {"c", 1}}));
+  const pb::Report report = tally(finished.files, finished.winners, {}, {totals_of({{"a", 1}}), true}).report;
+  EXPECT_EQ(report.added_keys(), report.removed_keys() + 1);
+  EXPECT_TRUE(report.changed_at_most() || report.added_keys() == 1);
+}
+
 TEST(Tally, SaysThatASubmitsCountsAreOnlyALimit) {
   Finished finished = finish_ranges({{{"a", 1}, {"c", 1}}}, {}, 0);
   const TallyBase base{totals_of({{"a", 1}})};
