@@ -80,11 +80,14 @@ bool Scheduler::has_leaving_partner(uint32_t number, uint64_t attempt) const {
   });
 }
 
-// Then the base's own copies make the range safe, and the empty delta needs none.
+// Then the base's own copies make the range safe, and the empty delta needs none. Input that -u has dropped
+// as repeats is confirmed all the same, so it needs both of them.
 bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
   const std::optional<Base::Overlap>& base = ranges_[number].base;
-  return job_.files.attempts.at(attempt).metadata.change().none() && base && job_.base &&
-         job_.base->may_share(base->range, job_.world);
+  const pb::SegmentMetadata& metadata = job_.files.attempts.at(attempt).metadata;
+  if (!metadata.change().none() || !base || !job_.base) return false;
+  return metadata.input().totals().keys() == 0 ? job_.base->may_share(base->range, job_.world)
+                                               : machines_keeping(job_.world, base_holders(number)) == 2;
 }
 
 // An update reads little or nothing of the copies that the new version rests on, so their holders check them
