@@ -370,6 +370,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A slow link to etcd's leader costs a sound leader its office](slow-etcd-link-deposes-leader.md)
 - [A slow large append stopped the small ones](slow-large-append-stops-small-ones.md)
 - [A sort of two named pipes never ended](sort-of-two-pipes-never-ends.md)
+- [A spread table was read at a crawl while there was no leader](spread-download-crawls-without-leader.md)
 - [Reads of a spread table that had lost a node waited for an election](spread-reads-wait-for-election.md)
 - [A very slow HTTPS upload is closed](steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](steady-slow-transfer-is-closed.md)
@@ -532,6 +533,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [`export --parts` gives unequal and empty files under a takedown](export-parts-are-uneven-under-a-takedown.md)
 - [Two exports mix if the server ignores `If-None-Match`](exports-mix-if-condition-is-ignored.md)
 - [With the real folder full, an export lands on an old mount](full-folder-sends-export-to-old-mount.md)
+- [An export landed on the old server if the new one lacked the root's folder](new-server-without-roots-folder.md)
 - [A paused publisher spoils a later export](paused-publisher-spoils-a-later-export.md)
 - [A view that was made anew exported its former tables](remade-view-exports-old-tables.md)
 - [The repeat of a stopped export refused its own files](repeat-of-stopped-export-fails.md)
@@ -686,6 +688,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A damaged list of takedowns barred the backups of a restored cluster](restored-takedowns-bar-backup.md)
 - [Removing a table failed its running backup](rm-fails-running-backup.md)
 - [The cluster that made a backup restored an older copy of its place](same-cluster-restores-old-copy.md)
+- [An old copy was restored through a second mount](second-mount-restores-old-backup.md)
 - [A stray folder stopped all clearing](stray-folder-stops-clearing.md)
 - [A lost mount left a confirmed backup without a piece](unmount-during-backup-loses-its-piece.md)
 
@@ -726,6 +729,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Corrections pushed versions out of `--keep`](one-large-correction-ends-rollback.md)
 - [A version that only a reader held was not repaired](open-version-is-not-repaired.md)
 - [A file that was put back before its delta was deleted](put-back-layer-is-deleted.md)
+- [A post of stored lines was confirmed while they had one copy](repost-is-confirmed-on-one-copy.md)
 - [A rollback let an appended version go](rollback-drops-appended-version.md)
 - [A rollback of an old table ended all its writes](rollback-of-old-table-ends-all-writes.md)
 - [Damage to different layers of two copies lost a range](rot-in-two-layers-loses-range.md)
@@ -753,42 +757,44 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 ## Others
 
+- [A restore took an older backup if every node had an old mount](all-old-mounts-win-restore.md)
+- [Append drops version within keep](append-drops-version-within-keep.md)
+- [Appends of long keys could pass the least memory](appends-of-long-keys.md)
+- [Bare layer deleted before repair](bare-layer-deleted-before-repair.md)
+- [Restoring a whole cluster undoes later takedowns](cluster-restore-revives-takedowns.md)
 - [Both copies of a range stayed in one rack](copies-stayed-in-one-rack.md)
 - [`drain` and `replace` advised each other for a dead etcd member](drain-and-replace-advise-each-other.md)
 - [A drain failed over an etcd member that had been given up](drain-blames-given-up-member.md)
 - [A drain counted a node's files, in place of asking whether all data was safe](drain-counted-files.md)
-- [A lasting refusal of a post was a 503](lasting-refusal-of-post-is-503.md)
-- [A lost cache fails a night that has an older new file](lost-cache-and-late-folder-fails-job.md)
-- [A lost cache fails a night](lost-cache-fails-a-night.md)
-- [Old releases destroy newer tables](old-releases-destroy-newer-tables.md)
-- [Cluster commands exited 0 when every node refused them](refused-commands-exit-0.md)
-- [A repeated `drain` or `replace` exited 0 with its work undone](repeated-drain-exits-0.md)
-- [An accepted upload could have one copy, and was never repaired](uploads-were-never-repaired.md)
-- [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
-- [A table's token took other names](table-token-takes-other-names.md)
-- [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
-- [Host rebuilt elsewhere undoes revocation](host-rebuilt-elsewhere-undoes-revocation.md)
-- [Ids outlast their ten minutes](ids-outlast-their-ten-minutes.md)
-- [Other datasets load fails cut off load](other-datasets-load-fails-cut-off-load.md)
-- [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
-- [Append drops version within keep](append-drops-version-within-keep.md)
-- [Start in rotation keeps old roots](start-in-rotation-keeps-old-roots.md)
-- [Slow request makes token in rotation](slow-request-makes-token-in-rotation.md)
-- [Bare layer deleted before repair](bare-layer-deleted-before-repair.md)
-- [Start in rotation misses move](start-in-rotation-misses-move.md)
-- [A restore took an older backup if every node had an old mount](all-old-mounts-win-restore.md)
-- [Restoring a whole cluster undoes later takedowns](cluster-restore-revives-takedowns.md)
 - [An export needs most machines](export-needs-most-machines.md)
 - [After one failed write, a keeper's notes were never written again](failed-note-is-never-written-again.md)
+- [Host rebuilt elsewhere undoes revocation](host-rebuilt-elsewhere-undoes-revocation.md)
+- [Ids outlast their ten minutes](ids-outlast-their-ten-minutes.md)
 - [A collision of job ids confirms a post](job-id-collision-confirms-post.md)
+- [A lasting refusal of a post was a 503](lasting-refusal-of-post-is-503.md)
 - [A late S3 object was said to fail a job](late-s3-object-fails-job.md)
 - [Without hard links, a keeper with later records never caught up](later-records-need-hard-links.md)
+- [A lost cache fails a night that has an older new file](lost-cache-and-late-folder-fails-job.md)
+- [A lost cache fails a night](lost-cache-fails-a-night.md)
 - [A new cluster restores from an old copy of the backups](new-cluster-restores-old-copy.md)
 - [An old job's error showed a listed key to the read-only token](old-job-error-quotes-key.md)
+- [Old releases destroy newer tables](old-releases-destroy-newer-tables.md)
 - [One old mount decided which backup was restored](one-old-mount-wins-restore.md)
+- [Other datasets load fails cut off load](other-datasets-load-fails-cut-off-load.md)
+- [Another table's appends delayed moves by ten minutes](other-tables-appends-delay-moves.md)
 - [A page behind blank lines committed as keys](page-behind-blank-lines-commits.md)
+- [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
+- [Cluster commands exited 0 when every node refused them](refused-commands-exit-0.md)
+- [A repeated `drain` or `replace` exited 0 with its work undone](repeated-drain-exits-0.md)
+- [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
 - [A rotten old version stalled the backup of a sound one](rotten-old-version-stalls-backup.md)
 - [A repeated `cluster recover` was suspected to fail](second-recover-fails.md)
 - [Several machines that go back together serve the earlier state](several-machines-go-back.md)
+- [Slow request makes token in rotation](slow-request-makes-token-in-rotation.md)
 - [A source that lies commits wrong keys](source-that-lies.md)
+- [Start in rotation keeps old roots](start-in-rotation-keeps-old-roots.md)
+- [Start in rotation misses move](start-in-rotation-misses-move.md)
 - [A switched link mixed two nights where machines have copies](switched-link-mixes-copies.md)
+- [A table's token took other names](table-token-takes-other-names.md)
+- [An accepted upload could have one copy, and was never repaired](uploads-were-never-repaired.md)
+- [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
