@@ -545,6 +545,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 ## CDX lines or clients were misunderstood
 
+- [A busy URL's revisit takes a later original](busy-url-revisit-takes-later-original.md)
 - [One CDX line refused a field of CDXJ](cdx-line-refuses-cdxj-field.md)
 - [A CDXJ line that is not clean Unicode had no fields](cdxj-line-loses-its-fields.md)
 - [`collapse` gave equal lines once although they lacked its field](collapse-drops-copies-without-field.md)

@@ -63,6 +63,27 @@ const pb::SegmentMetadata& read_line(const pb::Manifest::Range& line, pb::Segmen
   return metadata;
 }
 
+struct KeyCountsOfJob {
+  uint64_t added = 0;
+  uint64_t anew = 0;
+  uint64_t base_left_out = 0;
+  uint64_t input = 0;
+  uint64_t read = 0;
+  uint64_t kept = 0;
+};
+
+void report_changes(const TallyBase& base, KeyCountsOfJob keys, pb::Report& report) {
+  // In a merge, the base's other keys all stay, unless -u has dropped their repeats.
+  if (base.is_input && keys.kept < keys.read) {
+    keys.added = std::min(keys.added + keys.anew, keys.input);
+    report.set_changed_at_most(keys.anew > 0 && keys.added > 0);
+  }
+  const uint64_t most_stayed =
+      base.totals.keys - (base.is_input ? std::min(keys.base_left_out, base.totals.keys) : 0);
+  report.set_added_keys(std::max(keys.added, keys.kept - std::min(keys.kept, most_stayed)));
+  report.set_removed_keys(base.totals.keys + report.added_keys() - keys.kept);
+}
+
 }  // namespace
 
 Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base) {
@@ -133,15 +154,7 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   *summary.mutable_totals() = to_message(read);
   summary.set_removed_lines(summary.removed_lines() + left_out.keys);
   summary.set_removed_bytes(summary.removed_bytes() + left_out.bytes);
-  // In a merge, the base's other keys all stay, unless -u has dropped their repeats.
-  if (base.is_input && kept.keys < read.keys) {
-    added_keys = std::min(added_keys + anew_keys, input.keys);
-    report.set_changed_at_most(anew_keys > 0 && added_keys > 0);
-  }
-  const uint64_t most_stayed =
-      base.totals.keys - (base.is_input ? std::min(base_left_out, base.totals.keys) : 0);
-  report.set_added_keys(std::max(added_keys, kept.keys - std::min(kept.keys, most_stayed)));
-  report.set_removed_keys(base.totals.keys + report.added_keys() - kept.keys);
+  report_changes(base, {added_keys, anew_keys, base_left_out, input.keys, read.keys, kept.keys}, report);
   *report.mutable_kept() = to_message(kept);
   report.set_ranges(winners.size());
   report.set_prefix_sum(prefixes.sum());
