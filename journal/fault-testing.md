@@ -833,7 +833,7 @@ It has [an entry of its own](checking-the-release.md).
 
 All 768 directed cases ran once on a build of 7714a3c1, ten at a time, on 32 cores with a load of about 90. 762 passed.
 
-- `rack_lost_7304` found a real bug: a merge's report had the wrong counts in `changed`.
+- `rack_lost_7304` seemed to show wrong counts in a merge's `changed`. That guess was wrong: the model had put two merges whose clients were killed in the wrong order. It now places them by their status.
 - Five `clerks_*` cases failed because their model still let a `submit` replace restored lines that had been appended. The model now demands the guard. Those five and eleven others then passed.
 
 ### Beside a steady appender
