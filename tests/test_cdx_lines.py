@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import random
 import socket
+import time
 from urllib.parse import urlencode
 
 import pytest
@@ -215,3 +217,37 @@ def test_the_original_is_the_first_of_the_last_url_that_has_one(ask, between):
     lines += [b"org,a)/m%05d 2020 u text/html 200 D%d 5" % (n, n) for n in range(between)]
     query = "url=a.org/*&resolveRevisits=true&filter==timestamp:2021&fl=status"
     assert ask(query, *lines, b"org,a)/z 2021 u warc/revisit - E 5") == [b"200"]
+
+
+def busy_captures(padding):
+    """Three URLs, each with more digests than a scan keeps in mind. Returns each line and its original."""
+    dice = random.Random(1)
+    originals: dict[int, tuple[int, int]] = {}
+    for n in range(60_000):
+        url, digest, is_revisit = n // 20_000, dice.randrange(30_000), dice.random() < 0.3
+        if not is_revisit and originals.get(digest, (None,))[0] != url:
+            originals[digest] = url, n
+        kind = b"warc/revisit -" if is_revisit else b"text/html 200"
+        line = b"org,a)/%d %d u %s D%d %d %s" % (url, 20200101000000 + n, kind, digest, n, b"f" * padding)
+        yield line, b"%d" % originals[digest][1] if is_revisit and digest in originals else b"-"
+
+
+@pytest.mark.parametrize("padding", [100, 700])
+def test_revisits_of_busy_urls_take_the_first_original(ask, padding):
+    lines, wanted = zip(*busy_captures(padding))
+    query = "url=a.org/*&resolveRevisits=true&fl=orig.offset"
+    assert ask(query, *lines) == list(wanted)
+    assert [line for page in range(4) for line in ask(f"{query}&page={page}")] == list(wanted)
+
+
+def test_originals_that_were_only_just_forgotten_are_sought_together(ask):
+    """A scan keeps 4,096 such lines in mind. A search for each few revisits would take minutes."""
+    lines: list[bytes] = []
+    for n in range(30_000):
+        for kind, digest in (b"text/html 200", n), (b"warc/revisit -", n - 4100):
+            line = b"org,a)/ %d u %s D%d %d " % (20200101000000 + len(lines), kind, digest, n)
+            lines.append(line.ljust(256, b"f"))
+    began = time.monotonic()
+    answer = ask("url=a.org/&resolveRevisits=true&filter==mime:text/html&fl=orig.offset", *lines)
+    assert [offset for offset in answer if offset != b"-"] == [b"%d" % n for n in range(30_000 - 4100)]
+    assert time.monotonic() - began < 60

@@ -136,7 +136,7 @@ void CdxMatches::catch_up(RevisitResolver& resolver, std::string end) {
   }
   if (end <= query_.scope().from) return;
   // From the first capture of a URL, since its revisits keep an original in mind however far back it is.
-  const std::string before = tables_.step(end, -RevisitResolver::kMostLines).value_or("");
+  const std::string before = tables_.step(end, -RecentOriginals::kMostLines).value_or("");
   const std::string from = std::max(query_.scope().from, std::string(CdxLine(before).urlkey()));
   if (from > query_.scope().from) resolver.note_unseen_lines();
   read_tables({from, end}, [&](const Entry& entry) {
@@ -149,11 +149,12 @@ void CdxMatches::catch_up(RevisitResolver& resolver, std::string end) {
 
 void CdxMatches::search_originals(RevisitResolver& resolver, const std::string& revisit) {
   constexpr size_t kMostLinesAhead = 64 << 10;
-  resolver.begin_search();
   size_t lines = 0;
-  read_tables({revisit, query_.bounds().to}, [&](const Entry& entry) {
-    count_read_(entry.key.size());
-    return resolver.look_ahead(CdxLine(entry.key)) && ++lines < kMostLinesAhead;
+  resolver.begin_search([&](const RevisitResolver::Visit& visit) {
+    read_tables({revisit, query_.bounds().to}, [&](const Entry& entry) {
+      count_read_(entry.key.size());
+      return visit(CdxLine(entry.key)) && ++lines < kMostLinesAhead;
+    });
   });
   read_tables({query_.scope().from, revisit}, [&](const Entry& entry) {
     count_read_(entry.key.size());

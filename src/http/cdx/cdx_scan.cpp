@@ -1,5 +1,6 @@
 #include "http/cdx/cdx_scan.h"
 
+#include <array>
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
 #include <utility>
@@ -29,9 +30,11 @@ std::string_view digest_of(const CdxLine& line) {
   return digest.substr(digest.find(':') + 1);
 }
 
-// Whether a capture takes the place of an earlier original with its digest.
-bool supersedes(const CdxLine& line, std::string_view original) {
-  return !is_revisit(line) && line.urlkey() != CdxLine(original).urlkey();
+constexpr size_t kFilterBits = 2 << 20;
+
+std::array<size_t, 3> filter_bits_of(Hash128 hash) {
+  const auto bit = [&](int shift) { return static_cast<size_t>(hash >> shift) % kFilterBits; };
+  return {bit(0), bit(32), bit(64)};
 }
 
 }  // namespace
@@ -75,42 +78,88 @@ bool RepeatFinder::is_repeat(const CdxLine& line) {
   return forms_.size() < kMostForms ? !forms_.insert(form).second : forms_.contains(form);
 }
 
-bool RevisitResolver::needs_search(const CdxLine& line) const {
-  if (has_all_ || !is_revisit(line) || digest_of(line) == "-") return false;
-  const Hash128 hash = hash_of(digest_of(line));
-  return !by_digest_.contains(hash) && !sought_.contains(hash);
-}
-
-void RevisitResolver::begin_search() {
-  sought_.clear();
-  ahead_.clear();
-  sought_bytes_ = 0;
-}
-
-bool RevisitResolver::look_ahead(const CdxLine& line) {
-  constexpr size_t kMostDigests = 2048;
-  const Hash128 hash = hash_of(digest_of(line));
-  if (!is_revisit(line)) {
-    if (ahead_.size() == kMostDigests) ahead_.clear();
-    ahead_.insert(hash);
-  } else if (needs_search(line) && !ahead_.contains(hash)) {
-    if (sought_.empty()) first_sought_ = hash;
-    sought_[hash];
+void RecentOriginals::add(const CdxLine& line) {
+  if (digest_of(line) == "-") return;
+  const Hash128 digest = hash_of(digest_of(line));
+  const Hash128 key = hash_of(line.urlkey());
+  if (const auto found = by_digest_.find(digest); found != by_digest_.end()) {
+    if (is_revisit(line) || found->second->key == key)
+      return originals_.splice(originals_.end(), originals_, found->second);
+    drop(found->second);
   }
-  return sought_.size() < kMostDigests;
+  const auto is_set = [&](size_t bit) -> bool { return lost_by_busy_key_[bit]; };
+  if (is_revisit(line) || (key == busy_key_ && std::ranges::all_of(filter_bits_of(digest), is_set))) return;
+  // Real lines are longer than this, and shorter ones would take many times their size.
+  const size_t bytes = std::max<size_t>(line.text().size(), kMostBytes / kMostLines);
+  keep({digest, key, bytes, std::string(keeps_lines_ ? line.text() : "")});
+  for (; bytes_ > kMostBytes; drop(originals_.begin())) {
+    has_dropped_ = true;
+    if (originals_.front().key != key) continue;
+    if (std::exchange(busy_key_, key) != key) lost_by_busy_key_.assign(kFilterBits, false);
+    for (const size_t bit : filter_bits_of(originals_.front().digest)) lost_by_busy_key_[bit] = true;
+  }
+}
+
+void RecentOriginals::keep(Original original) {
+  bytes_ += original.bytes;
+  const auto kept = originals_.insert(originals_.end(), std::move(original));
+  by_digest_.emplace(kept->digest, kept);
+}
+
+void RecentOriginals::drop(std::list<Original>::iterator original) {
+  bytes_ -= original->bytes;
+  by_digest_.erase(original->digest);
+  originals_.erase(original);
+}
+
+std::optional<std::string_view> RecentOriginals::find(Hash128 digest) const {
+  const auto found = by_digest_.find(digest);
+  if (found == by_digest_.end()) return std::nullopt;
+  return found->second->line;
+}
+
+RecentOriginals RecentOriginals::outline() const {
+  RecentOriginals copy;
+  copy.keeps_lines_ = false;
+  copy.busy_key_ = busy_key_;
+  copy.lost_by_busy_key_ = lost_by_busy_key_;
+  for (const Original& original : originals_) copy.keep({original.digest, original.key, original.bytes, {}});
+  return copy;
+}
+
+bool RevisitResolver::needs_search(const CdxLine& line) const {
+  if ((has_seen_all_ && !recent_.has_dropped()) || !is_revisit(line) || digest_of(line) == "-") return false;
+  const Hash128 hash = hash_of(digest_of(line));
+  return !recent_.find(hash) && !sought_.contains(hash);
+}
+
+// Each search reads all earlier lines, so it must foresee just which originals will not be recent.
+void RevisitResolver::begin_search(const std::function<void(const Visit&)>& read) {
+  constexpr size_t kMostDigests = 2048;
+  sought_.clear();
+  needed_.clear();
+  sought_bytes_ = 0;
+  RecentOriginals by_then = recent_.outline();
+  read([&](const CdxLine& line) {
+    if (is_revisit(line) && digest_of(line) != "-") {
+      const Hash128 hash = hash_of(digest_of(line));
+      if (!by_then.find(hash) && sought_.try_emplace(hash).second) needed_.push_back(hash);
+    }
+    by_then.add(line);
+    return needed_.size() < kMostDigests;
+  });
 }
 
 void RevisitResolver::offer(const CdxLine& line) {
   const auto found =
       sought_.empty() || is_revisit(line) ? sought_.end() : sought_.find(hash_of(digest_of(line)));
-  if (found == sought_.end() || (!found->second.empty() && !supersedes(line, found->second))) return;
-  sought_bytes_ -= found->second.size();
-  if (sought_bytes_ + line.text().size() <= kMostBytes || found->first == first_sought_) {
-    std::string(line.text()).swap(found->second);
-    sought_bytes_ += found->second.size();
-  } else {
-    sought_.erase(found);  // it gets a search of its own
-  }
+  if (found == sought_.end() || (!found->second.empty() && CdxLine(found->second).urlkey() == line.urlkey()))
+    return;
+  sought_bytes_ = sought_bytes_ - found->second.size() + line.text().size();
+  std::string(line.text()).swap(found->second);
+  // Those that are needed last are left to the next search.
+  for (; sought_bytes_ > RecentOriginals::kMostBytes && needed_.size() > 1; needed_.pop_back())
+    sought_bytes_ -= sought_.extract(needed_.back()).mapped().size();
 }
 
 void RevisitResolver::resolve(CdxLine& line) {
@@ -118,9 +167,8 @@ void RevisitResolver::resolve(CdxLine& line) {
   std::string_view text;
   if (is_revisit(line)) {
     const Hash128 hash = hash_of(digest_of(line));
-    if (const auto far = sought_.find(hash); far != sought_.end()) text = far->second;
-    if (const auto near = by_digest_.find(hash); near != by_digest_.end() && text.empty())
-      text = near->second->line;
+    const auto far = sought_.find(hash);
+    text = far != sought_.end() ? std::string_view(far->second) : recent_.find(hash).value_or("");
   }
   const CdxLine original(text);
   for (const std::string name : {"mime", "status"})
@@ -134,25 +182,7 @@ void RevisitResolver::resolve(CdxLine& line) {
 
 void RevisitResolver::remember(const CdxLine& line) {
   offer(line);
-  const Hash128 hash = hash_of(digest_of(line));
-  // Real lines are longer than this, and shorter ones would take many times their size.
-  const auto bytes_of = [](std::string_view text) {
-    return std::max<size_t>(text.size(), kMostBytes / kMostLines);
-  };
-  if (const auto found = by_digest_.find(hash); found != by_digest_.end()) {
-    if (!supersedes(line, found->second->line))
-      return originals_.splice(originals_.end(), originals_, found->second);
-    bytes_ -= bytes_of(found->second->line);
-    originals_.erase(found->second);
-    by_digest_.erase(found);
-  }
-  if (is_revisit(line) || digest_of(line) == "-") return;
-  by_digest_.emplace(hash, originals_.insert(originals_.end(), {hash, std::string(line.text())}));
-  for (bytes_ += bytes_of(line.text()); bytes_ > kMostBytes; originals_.pop_front()) {
-    bytes_ -= bytes_of(originals_.front().line);
-    by_digest_.erase(originals_.front().digest);
-    has_all_ = false;
-  }
+  recent_.add(line);
 }
 
 ResumeKey ResumeKey::parse(std::string_view text) {

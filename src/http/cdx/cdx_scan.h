@@ -56,40 +56,61 @@ class RepeatFinder {
   std::set<Hash128> forms_;  // of such lines, once there are two
 };
 
-// `resolveRevisits`: a revisit takes its type and status from an earlier capture with the same digest, and
-// every line gains `orig.length`, `orig.offset` and `orig.filename`. That *original* is the first such
-// capture of the last key that has one, so it does not depend on where a scan began.
-class RevisitResolver {
+// The *original* of a digest is its first capture under the last key that has one, so it does not depend on
+// where a scan began. This keeps those whose digests were seen last, and never a capture that may not be one.
+class RecentOriginals {
  public:
   static constexpr size_t kMostBytes = 1 << 20;
   static constexpr int64_t kMostLines = 16 << 10;
 
-  void resolve(CdxLine& line);
-  // For a line that is not answered.
-  void remember(const CdxLine& line);
-
-  // It keeps only the latest originals. The others are searched for, for many revisits at a time.
-  void note_unseen_lines() { has_all_ = false; }
-  bool needs_search(const CdxLine& line) const;
-  void begin_search();
-  // Takes that line and those after it, and then `offer` all before it. Returns whether it wants more.
-  bool look_ahead(const CdxLine& line);
-  void offer(const CdxLine& line);
+  void add(const CdxLine& line);
+  std::optional<std::string_view> find(Hash128 digest) const;
+  bool has_dropped() const { return has_dropped_; }
+  // A copy that keeps and drops the same digests, but none of their lines.
+  RecentOriginals outline() const;
 
  private:
   struct Original {
     Hash128 digest;
+    Hash128 key;
+    size_t bytes;
     std::string line;
   };
+  void keep(Original original);
+  void drop(std::list<Original>::iterator original);
+
   std::list<Original> originals_;  // the one whose digest was seen longest ago comes first
   std::map<Hash128, std::list<Original>::iterator> by_digest_;
   size_t bytes_ = 0;
-  bool has_all_ = true;
+  bool keeps_lines_ = true;
+  bool has_dropped_ = false;
+  // The last key that lost originals before it ended, and a Bloom filter of their digests.
+  std::optional<Hash128> busy_key_;
+  std::vector<bool> lost_by_busy_key_;
+};
 
+// `resolveRevisits`: a revisit takes its type and status from the original of its digest, and every line
+// gains `orig.length`, `orig.offset` and `orig.filename`.
+class RevisitResolver {
+ public:
+  void resolve(CdxLine& line);
+  // For a line that is not answered.
+  void remember(const CdxLine& line);
+
+  // Originals that are not recent are searched for, for many revisits at a time.
+  void note_unseen_lines() { has_seen_all_ = false; }
+  bool needs_search(const CdxLine& line) const;
+  // `read` gives its argument that line and those after it, until it returns false. Then `offer` all before.
+  using Visit = std::function<bool(const CdxLine&)>;
+  void begin_search(const std::function<void(const Visit&)>& read);
+  void offer(const CdxLine& line);
+
+ private:
+  RecentOriginals recent_;
+  bool has_seen_all_ = true;
   std::map<Hash128, std::string> sought_;  // by digest: the original, or nothing if no line so far is one
+  std::vector<Hash128> needed_;            // those digests, in the order of their revisits
   size_t sought_bytes_ = 0;
-  Hash128 first_sought_ = 0;
-  std::set<Hash128> ahead_;  // the digests of the latest originals that `look_ahead` has had
 };
 
 // A place among lines: a line, less some of its copies. It is as good in a later version, which need not have
