@@ -19,4 +19,4 @@ While files keep arriving, no two walks agree. The fourth of five is then taken,
 
 **Cost.** A job's first listing takes two walks in place of one, and five while its folders are busy. Lists of paths and patterns without wildcards take one.
 
-[What is left has no fix](object-dodges-every-listing.md), except in a short listing of S3.
+[A later fix](object-dodges-every-listing.md) added inotify for what was left, where the kernel reports the moves.

@@ -6,14 +6,19 @@ Left by [an earlier fix](file-moved-during-listing-is-lost.md), whose author, a 
 
 **Cause.** A pattern such as `in/*/*` was listed one prefix at a time, although S3 can list all levels in one request.
 
-**Fix.** It first asks for one page of all levels under the pattern's fixed start. If that is the whole listing, it is matched against the pattern, and no walk is made.
+**Fix, in S3.** It lists all levels under the pattern's fixed start at once, page by page, and matches them against the pattern. Only if the objects that do not match outnumber the others by 2,000 does it walk one prefix at a time.
+A first fix read one page only. Its author took that for the limit, and another model showed that a second page can have both places too.
 
-**No fix is possible beyond one page,** which has 1,000 objects, or for folders of files. No request then shows both places at once.
-Take any run of a job on input without the object, which commits. Now add the object, and before each request move it to a place that this request does not cover. Every answer is the same as before, so the job commits again, without it.
-A prefix has no time that would show the moves. A folder has, but hidden files that come and go give the same times, and the manual asks writers to make those. A job that refused here would refuse every such input. Taking the requests in a random order only makes the moves less likely to fit.
+**Fix, for files.** If two walks do not show still folders, the node watches those folders with inotify during the later walks. A matching name that leaves, was there when the watch began, and was in no walk fails the job by name. Names that the pattern skips, and names that came since, do not count, so arrivals fail nothing.
+Two walks also prove nothing if a folder's time is from the tick in which they began, since moves may then leave it as it is. A third, watched walk settles that.
 
-**The gap in that proof.** Another model found that it holds only where no request can show both places, and nothing reports moves. In the marked case all 1,000 other objects sort first, so the second page of a listing of all levels shows both; and on a local file system, inotify names each file that is moved. The fixes left to try are to read on in that listing, and to watch local folders during a walk.
+**Rejected.** To refuse whenever listings disagree: in these cases they all agree. To refuse whenever folders' times change: so they do with each arrival.
 
-**Tests.** `connectors/object_dodges_every_listing` holds. `connectors/object_dodges_every_long_listing` has 1,000 more objects, and is marked. `s3_object_moved_during_listing_is_lost` got those too, since its trigger waits for a walk.
+**No fix is possible if the two places are in different requests,** or another host moves a file on a network mount.
+Take any run of a job on input without the object, which commits. Now add the object, and before each request move it to a place that this request does not cover. Every answer is the same as before, so the job commits again, without it. With 1,000 objects between the places, no request covers both.
+A prefix has no time that would show the moves. A folder has, but hidden files that come and go give the same times, and the manual asks writers to make those. Taking the requests in a random order only makes the moves less likely to fit.
+The same is left where inotify has no watch or queue to spare, since a refusal there would fail jobs for mere arrivals.
 
-**Cost.** A longer listing makes two more requests. A short one makes fewer.
+**Tests.** `connectors/object_dodges_every_listing`, `object_dodges_every_long_listing` and `file_dodges_every_walk` hold, and `settled_listing_test.cpp` has the arrivals. `object_dodges_every_page` is marked. `s3_object_moved_during_listing_is_lost` has 2,000 skipped objects, since its trigger waits for a walk.
+
+**Cost.** Not timed. A listing that ends in a walk first reads two pages or more in vain; others make fewer requests. Busy folders cost one watch, whose end takes some 15 ms. A writer that begins its files under matching names fails a job more often than before.

@@ -63,9 +63,13 @@ uint64_t longest_step_ns(uint64_t time_ns) {
   return step_ns;
 }
 
+uint64_t longest_tick_ns(uint64_t time_ns) {
+  constexpr uint64_t kLongestKernelTickNs = 10'000'000;
+  return longest_step_ns(time_ns) + kLongestKernelTickNs;
+}
+
 void await_next_tick(const FileState& state) {
-  constexpr std::chrono::milliseconds kLongestKernelTick(10);
-  const auto tick = std::chrono::nanoseconds(longest_step_ns(state.changed_ns)) + kLongestKernelTick;
+  const std::chrono::nanoseconds tick(longest_tick_ns(state.changed_ns));
   std::this_thread::sleep_for(tick - std::chrono::microseconds(steady_us() - state.seen_us));
 }
 

@@ -34,6 +34,9 @@ bool ask_status(int folder, const char* name, int flags, struct stat& status);
 // The most by which a file system may have rounded this time down.
 uint64_t longest_step_ns(uint64_t time_ns);
 
+// The longest for which later changes may get this time too.
+uint64_t longest_tick_ns(uint64_t time_ns);
+
 // File times advance in ticks, of up to two seconds, so a write in the tick of the last one may leave them as
 // they are. No clock here tells when a file server's tick ends, so this waits until the state is a tick old.
 void await_next_tick(const FileState& state);

@@ -142,6 +142,16 @@ bool step_matches(const std::string& step, const char* name) {
   return step == name || matches_wildcards(step, name);
 }
 
+bool path_matches(GlobSteps steps, std::string_view path) {
+  const size_t slash = path.find('/');
+  const bool matches = step_matches(steps[0], std::string(path.substr(0, slash)).c_str());
+  if (steps[0] == "**" && path_matches(steps.subspan(1), path)) return true;
+  if (slash == std::string_view::npos) return matches && steps.size() == 1;
+  return matches && steps.size() > 1 &&
+         (slash + 1 == path.size() ||
+          path_matches(steps.subspan(steps[0] == "**" ? 0 : 1), path.substr(slash + 1)));
+}
+
 std::string escape_pattern(std::string_view path) {
   std::string pattern;
   for (const char byte : path) {

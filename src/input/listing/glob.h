@@ -19,6 +19,8 @@ inline bool has_wildcard(std::string_view text) {
 }
 // A leading wildcard matches neither a dot nor what Hadoop and Spark leave, such as _SUCCESS and _temporary.
 bool step_matches(const std::string& step, const char* name);
+// Whether the steps match a relative path or key or, if that ends in a slash, may match something in it.
+bool path_matches(GlobSteps steps, std::string_view path);
 // A pattern that matches only this path, in which no name of a node is put either.
 std::string escape_pattern(std::string_view path);
 // Leaves out steps that lead nowhere.

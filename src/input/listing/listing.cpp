@@ -95,6 +95,7 @@ struct Listing::State {
   bool has_path_list = false;
   uint64_t unchecked_lists = 0;
   std::string unmatched;
+  std::vector<std::vector<std::string>> file_patterns;  // as steps
 
   uint64_t weight() const { return bytes + files * kWeightPerFile; }
 
@@ -221,6 +222,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
       state->object_looks += for_each_object(pattern, state->roots, add_object);
     else
       for_each_match(pattern, state->roots, add_file, add_folder, add_parent);
+    if (pattern.starts_with('/')) state->file_patterns.push_back(tidy_pattern(split_path(pattern)));
     state->has_path_list |= pattern.starts_with(kPathListMark);
     if (!matched) state->unmatched = pattern;
   }
@@ -260,6 +262,12 @@ bool Listing::has_path_list() const { return state_->has_path_list; }
 uint64_t Listing::unchecked_lists() const { return state_->unchecked_lists; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
+
+bool Listing::could_have(std::string_view path) const {
+  return std::ranges::any_of(state_->file_patterns, [&](GlobSteps steps) {
+    return !steps.empty() && path_matches(steps, path.substr(1));
+  });
+}
 
 std::string Listing::describe() const {
   if (files() == 0) return "no files";

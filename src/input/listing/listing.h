@@ -41,6 +41,8 @@ class Listing {
   uint64_t changes() const;       // of every inode's time of change
   uint64_t folder_times() const;  // of the folders that were read
   bool is_one_look() const;       // so nothing can have moved past it
+  // Whether its walk would have given this file, or looked into this folder, whose path ends in a slash.
+  bool could_have(std::string_view path) const;
   // Whether its walk has read a list of paths.
   bool has_path_list() const;
   uint64_t unchecked_lists() const;  // of those, the objects that had no checksum

@@ -10,28 +10,19 @@
 namespace prefixsort {
 namespace {
 
-bool key_matches(GlobSteps steps, std::string_view key) {
-  const size_t slash = key.find('/');
-  const bool matches = step_matches(steps[0], std::string(key.substr(0, slash)).c_str());
-  if (steps[0] == "**" && key_matches(steps.subspan(1), key)) return true;
-  if (slash == std::string_view::npos) return matches && steps.size() == 1;
-  return matches && steps.size() > 1 &&
-         key_matches(steps.subspan(steps[0] == "**" ? 0 : 1), key.substr(slash + 1));
-}
-
 void visit_matches(const S3Page& page, const S3Url& folder, GlobSteps steps, const Roots& roots,
                    const ObjectVisitor& visit) {
   for (const S3Object& object : page.objects) {
     // A key that ends in a slash only marks a folder.
-    if (object.url.key.ends_with('/') || !key_matches(steps, object.url.key.substr(folder.key.size())))
+    if (object.url.key.ends_with('/') || !path_matches(steps, object.url.key.substr(folder.key.size())))
       continue;
     roots.check(object.url);
     visit(object);
   }
 }
 
-// Lists one level at a time, so that it never lists all of a large folder which cannot match. But an object
-// can be moved past such a walk, so if one page has all levels, it takes that.
+// An object can be moved past two requests, but not past one. So this lists all levels at once, in the fewest
+// pages. If it meets a large folder that cannot match, it begins again with one level at a time.
 uint64_t walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVisitor& visit, bool is_top) {
   for (; steps.size() > 1 && !has_wildcard(steps[0]); steps = steps.subspan(1)) folder.key += steps[0] + "/";
   roots.check(folder);
@@ -41,16 +32,25 @@ uint64_t walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVis
   }
   const std::string stem = steps[0].substr(0, steps[0].find_first_of(kWildcards));
   uint64_t looks = 0;
+  uint64_t matches = 0;
   const auto take = [&](const S3Page& page) {
     looks += page.is_steady ? 1 : 2;
-    visit_matches(page, folder, steps, roots, visit);
+    visit_matches(page, folder, steps, roots, [&](const S3Object& object) {
+      ++matches;
+      visit(object);
+    });
   };
   if (is_top && steps.size() > 1 && steps[0] != "**") {
+    constexpr uint64_t kMostWasted = 2000;
+    uint64_t listed = 0;
+    bool is_whole = false;
     list_objects(folder + stem, {}, [&](const S3Page& page) {
-      if (page.is_last) take(page);
-      return false;
+      take(page);
+      listed += page.objects.size();
+      is_whole = page.is_last;
+      return listed < (2 * matches) + kMostWasted;
     });
-    if (looks > 0) return looks;
+    if (is_whole) return looks;
   }
   list_objects(folder + stem, {.recursive = steps[0] == "**"}, [&](const S3Page& page) {
     take(page);

@@ -4,12 +4,13 @@
 
 #include "base/error.h"
 #include "input/file_status.h"
+#include "input/listing/move_watch.h"
 #include "s3/url.h"
 
 namespace prefixsort {
 namespace {
 
-// Among steady arrivals, a file is missed only if it moves during each walk but the last.
+// Among steady arrivals, a file is missed only if another host moves it during each walk but the last.
 constexpr int kMostWalks = 5;
 
 // Of two such listings the first is kept, since readers wait for a tick from when its files were seen.
@@ -22,6 +23,14 @@ bool is_repeat(const Listing& first, const Listing& second) {
 bool is_in_place(const ListedFile& file) {
   const std::optional<FileState> state = is_s3_url(file.path) ? std::nullopt : state_of(file.path);
   return state && state->changed_ns == file.changed_ns;
+}
+
+// Such a folder may have changed again, and kept its time.
+bool has_fresh_folder(const Listing& listing, uint64_t began_ns) {
+  for (FileList::Reader all = listing.folders(); all.next();) {
+    if (all.file().changed_ns + longest_tick_ns(all.file().changed_ns) > began_ns) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -47,11 +56,16 @@ Listing settle_listing(const std::function<Listing()>& walk, const std::optional
   if (earlier && is_repeat(*earlier, last)) return *earlier;
   if (last.is_one_look()) return last;
   std::string leaver;
+  std::optional<MoveWatch> watch;  // not for still folders, since its end takes some 15 ms
   for (int walks = 2;; ++walks) {
     Listing later = walk();
-    if (is_repeat(last, later) && later.folder_times() == last.folder_times()) return last;
+    const MoveWatch::Heard heard = watch ? watch->hear(last) : MoveWatch::Heard();
+    const bool may_hide_move = watch ? heard.has_leaver : has_fresh_folder(last, began_ns);
+    if (is_repeat(last, later) && later.folder_times() == last.folder_times() && !may_hide_move) return last;
     if (leaver.empty()) leaver = find_leaver(last, later, began_ns);
+    if (leaver.empty()) leaver = heard.unseen;
     if (walks == kMostWalks) break;
+    if (!watch) watch.emplace(later);
     last = std::move(later);
   }
   if (!leaver.empty()) {

@@ -29,6 +29,7 @@ class SettledListingTest : public InputTest {
 
 TEST_F(SettledListingTest, StillFilesTakeTwoWalksAndANamedOneTakesOne) {
   write("in/a", "a");
+  std::this_thread::sleep_for(std::chrono::milliseconds(30));  // until the folders' tick is over
   settle_listing([&] { return ++walks_, list(); });
   EXPECT_EQ(walks_, 2);
   settle_listing([&] { return ++walks_, list("in/a"); });
@@ -49,6 +50,40 @@ TEST_F(SettledListingTest, AFileThatOnlyTheChosenWalkMissesIsNamed) {
       return list(walks_ == 4 ? "*/[!a]" : "*/*");
     });
   });
+}
+
+TEST_F(SettledListingTest, AFileOrFolderThatNoWalkShowsIsNamed) {
+  write_old("in/a/1", "a");
+  write_old("in/c/1", "c");
+  for (const char* name : {"in/a/2", "in/b"}) {
+    write_old(std::string(name) == "in/b" ? "in/b/1" : name, "b");
+    expect_refusal(name, [&] {
+      settle_listing([&] {
+        fs::rename(folder_ / name, folder_ / ".away");
+        const Listing files = list("in/*/*");
+        fs::rename(folder_ / ".away", folder_ / name);
+        return files;
+      });
+    });
+  }
+}
+
+TEST_F(SettledListingTest, ArrivalsUnderSkippedNamesFailNothing) {
+  write_old("in/a", "a");
+  const auto begin_next = [&] {
+    write("in/.part", "");
+    write(".folder/b", "");
+    fs::remove(folder_ / "in/latest");
+    fs::create_symlink("a", folder_ / "in/latest");
+  };
+  begin_next();
+  const std::string text = read_busy([&] {
+    fs::rename(folder_ / "in/.part", folder_ / fmt::format("in/{}", walks_));
+    fs::rename(folder_ / ".folder", folder_ / std::to_string(walks_));
+    begin_next();
+    return list();
+  });
+  EXPECT_EQ(text, "a\n");
 }
 
 TEST_F(SettledListingTest, AMoveThatEndsIsNoFailure) {

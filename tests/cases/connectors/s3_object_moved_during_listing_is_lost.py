@@ -1,5 +1,5 @@
 """An object is moved from todo/ to done/, by copy and delete, while a job lists a pattern that matches both.
-The control moves it just before the job. Skipped objects make the listing longer than one page."""
+The control moves it just before the job. Skipped objects make the job list one prefix at a time."""
 
 import threading
 import time
@@ -13,7 +13,7 @@ def show(control):
     c = LocalCluster(3, inputs=["s3://crawl/in"], env=s3_env(proxy, True))
     for name in ("done/a", "todo/b", "todo/c"):
         minio.put(f"in/{name}", name[-1].encode() + b"\n")
-    fill_a_page(minio, "in/.skipped/")
+    fill_a_page(minio, "in/.skipped/", pages=2)
     time.sleep(1.1)  # times in S3 have whole seconds
     once = threading.Lock()
 

@@ -18,10 +18,10 @@ def start_s3():
     return minio, AT_END.enter_context(Proxy(minio))
 
 
-def fill_a_page(minio, prefix):
-    """Puts as many objects as one page of a listing has."""
+def fill_a_page(minio, prefix, pages=1):
+    """Puts as many objects as one page of a listing has, or several."""
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda number: minio.put(f"{prefix}{number}", b""), range(1000)))
+        list(pool.map(lambda number: minio.put(f"{prefix}{number}", b""), range(1000 * pages)))
 
 
 def s3_env(proxy, signed):
