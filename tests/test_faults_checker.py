@@ -4,11 +4,14 @@ import hashlib
 import os
 import subprocess
 import sys
+from dataclasses import replace
 from random import Random
 
 import pytest
 from cluster_fixture import REPOSITORY
+from faults import ledger
 from faults.checker import ABANDONED, FIXED_FIELDS, UNDONE, Checker
+from faults.client import describe_keys
 from faults.disk import Disk
 from faults.inputs import as_text, make_keys
 from faults.planted import BUGS
@@ -119,6 +122,12 @@ def shown(job):
     return [key for key in KEYS[job] if key not in HIDDEN]
 
 
+def overtaken(start, printed, *words):
+    errors = "some keys of t were taken down during this read"
+    read = command("cat", start, *words, code=1, errors=errors, must_succeed=True)
+    return read | describe_keys(as_text(printed))
+
+
 def failure(error, **changes):
     return report("failed", state="failed", error=error, **changes)
 
@@ -170,6 +179,7 @@ DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
         [dying(input="upload"), asking(34, "-u"), WENT_AWAY],
         [takedown(22), cat(22, KEYS["new"]), cat(24, shown("new")), cat(24, shown("old"), version=1)],
         [takedown(22), lift(24), cat(26, KEYS["new"])],
+        [takedown(22), overtaken(22, KEYS["new"][:9])],
         [at(0, "only_hold_ups"), command("rm", 22), *MISSED_ITS_TABLE],
         [*DROPPED, cat(38, shown("old"))],
         [*KEPT_HIDDEN, cat(38, MERGED)],
@@ -274,11 +284,30 @@ def test_an_honest_record_passes(events):
         ("damage", [*struck("rot_data", 6, 7), damage("fails its checksum")]),
         ("parts", [command("ls", 2, json={"job": "old", "parts": [{"keys": 1, "bytes": 1}]})]),
         ("progress", [cat(2, [], code=1, errors="cannot read", must_succeed=True)]),
+        ("progress", [takedown(22), overtaken(24, KEYS["new"][:9])]),
+        ("progress", [takedown(22, table="other"), overtaken(22, KEYS["new"][:9])]),
+        ("progress", [takedown(22, removed=[b"no key".hex()]), overtaken(22, KEYS["new"][:9])]),
+        ("progress", [takedown(22, removed=[KEYS["new"][0].hex()]), overtaken(22, KEYS["new"][:-1])]),
+        ("progress", [takedown(22), overtaken(22, [], "--prefix", "no key")]),
         ("progress", [{"kind": "exit", "end": 50, "node": "n0", "code": -6, "log": ""}]),
     ],
 )
 def test_a_forged_record_is_caught(promise, events):
     assert promise in {finding.partition(":")[0] for finding in Checker(HISTORY + events).check()}
+
+
+@pytest.mark.parametrize(
+    ("table", "hidden", "name", "is_excused"),
+    [("t", b"c", "t", True), ("t", b"c", "v", True), ("u", b"c", "t", False), ("t", b"a", "t", False)],
+)
+def test_a_patron_is_excused_only_by_a_takedown_of_a_key_that_was_still_due(table, hidden, name, is_excused):
+    whole = ledger.Ledger({1: ledger.Version([b"a", b"b", b"c"])}, current=1)
+    books = {"t": whole, "u": whole, "v": ledger.Ledger(members=("t",))}
+    later = books | {table: replace(whole, takedowns={1: ledger.Hiding((hidden,))})}
+    entries = [ledger.Entry(0, 0, books, "the start"), ledger.Entry(2, 3, later, "the takedown")]
+    read = ledger.Read(1, 5, "cat", lambda now: ledger.shown(now, name), 2, ledger.digest_of(b"a\n"), False)
+    assert ledger.was_overtaken(entries, read, [name]) == is_excused
+    assert not ledger.was_overtaken(entries, read._replace(start=4), [name])
 
 
 @pytest.mark.parametrize("bug", BUGS)

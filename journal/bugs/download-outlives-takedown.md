@@ -8,7 +8,7 @@ The manual of 0.8.0 stated it as a limit, and a review by a model listed it.
 
 **Fix.** A read that is not cached asks the leader or a keeper about once a second whether they have changed (`src/client/reading/takedown_watch.h`). It fails if it then comes to a hidden key, so a takedown of other keys costs it nothing. Leaving the key out was rejected, since the table never had that answer.
 
-While nobody answers, a read goes by what it last heard. Exports by the nodes are not watched.
+It left [reads that nobody answers](cut-off-download-outlives-takedown.md) and [exports](export-outlives-takedown.md).
 
 **Test.** The case `download-outlives-takedown`.
 

@@ -1,11 +1,15 @@
-# A frozen machine serves a rotated token on its node port
+# A frozen machine served a rotated token on its node port
 
-Left by [the fix for frozen machines](frozen-vm-serves-stale-reads.md), as its author, a model, noted. **It is open.**
+Left by [the fix for frozen machines](frozen-vm-serves-stale-reads.md), as its author, a model, noted.
 
-**How it shows.** A holder is frozen with its clocks. `rotate --finish` refuses to go on without it, so it is drained first. When it resumed, it sent keys to a `cat` that had begun with the old token, in three runs of five (2 to 8 MB).
+**How it showed.** A holder was frozen with its clocks after `rotate`, and drained so that `rotate --finish` could go on. When it resumed, it sent 1 to 8 MB of keys to a `cat` that had begun with the old token.
 
-**Cause.** `TokenGate` judges the lease on tokens by the node's own clock. Only HTTP requests, and a leader that shows tables, check a second one. The window ends when the node next hears from a keeper.
+**Cause.** `TokenGate` judged the lease on tokens by the node's own clock.
 
-**Not tried.** A check for every call would add a round trip to each read of a block, and so to each look-up. It could be kept to calls under a token that a rotation is replacing. But the gate's queue holds only 2 MiB, so uploads by clients that have yet to get the new token would need another way to wait. That would also miss a machine that is frozen through both steps of the rotation.
+**Fix.** A call under any token but the node's current one waits for a check of the clock, and for a new lease if that raises doubt. Such calls are not refused for the gate's limit of 2 MiB. Pieces of an upload pass unchecked, since they show nothing and the calls that make them count are checked.
 
-**Test.** The case `frozen-vm-serves-rotated-token`, marked.
+It leaves a machine that [misses the whole rotation](frozen-vm-misses-whole-rotation.md).
+
+**Test.** The case `frozen-vm-serves-rotated-token`.
+
+**Cost.** Until a rotation is finished, a round trip for each batch of calls on connections that were made with the old token. Not timed.

@@ -12,7 +12,7 @@ That call cost [33 to 45% of the look-ups](../what-the-later-fixes-cost.md#look-
 
 Two other ways were rejected by argument. Polling the keepers for each look-up would not grow with the nodes. Moving the node's clock forward would make a keeper forget leases that it has just granted.
 
-A freeze is missed if it is shorter than the two readings took plus 10 ms, or if the other machine [froze for just as long](machines-frozen-together-serve-stale-reads.md). Other calls of the command line do not pass this check. Their writes are fenced, but one that finds nothing to change, such as a repeated `view create`, goes by the frozen leader's records for the rest of its lease. Changes of views did pass it at first. They then waited a second whenever all other nodes were paused, so that the case `resent-view-create-undoes-rm` could not set itself up.
+A freeze is missed if it is shorter than the two readings took plus 10 ms, or if the other machine [froze for just as long](machines-frozen-together-serve-stale-reads.md). The leader's [other answers](frozen-leader-answers-from-old-records.md) and [rotated tokens](frozen-vm-serves-rotated-token.md) got their checks later.
 
 **Test.** `tests/cases/reads/frozen_vm_serves_stale_reads.py`.
 

@@ -305,9 +305,16 @@ void Membership::replace_own_leader(std::unique_ptr<Leader> leader, const Catalo
   own_leader_.swap(leader);  // the old one is destroyed after the lock is released
 }
 
-void Membership::deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming) {
+uint64_t Membership::own_epoch() {
   const std::lock_guard lock(mutex_);
-  if (!own_leader_ || !own_leader_->running()) fail(Fault::kStale, "{} is not the leader", node_.name);
+  return own_leader_ && own_leader_->running() ? own_term_->epoch() : 0;
+}
+
+void Membership::deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming,
+                         std::optional<uint64_t> epoch) {
+  const std::lock_guard lock(mutex_);
+  if (!own_leader_ || !own_leader_->running() || (epoch && epoch != own_term_->epoch()))
+    fail(Fault::kStale, "{} is not the leader", node_.name);
   if (request.has_append())
     return appender_.post(std::make_shared<pb::Request>(std::move(request)), incoming);
   own_leader_->deliver(std::move(request), incoming);

@@ -38,8 +38,12 @@ class Membership {
   NodeId leader() const { return leader_; }
   // The nodes that the leader has last named as down for long.
   Ids long_absent();
-  // Hands the request to the leader's loop if this node leads, and refuses it otherwise.
-  void deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming);
+  // Hands the request to the leader's loop if this node leads, in that epoch if one is given. Throws
+  // otherwise.
+  void deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming,
+               std::optional<uint64_t> epoch = std::nullopt);
+  // Of the term that this node holds, or else 0.
+  uint64_t own_epoch();
 
  private:
   size_t pace(const ClusterFile& cluster) const;

@@ -2,6 +2,7 @@
 
 #include "base/block_cache.h"
 #include "base/log.h"
+#include "catalog/boot_clock.h"
 #include "leader/tables/lost_takedowns.h"
 #include "net/spare_lane.h"
 #include "node/owner/compactor.h"
@@ -30,11 +31,21 @@ bool is_read(const pb::Request& request) {
          request.has_list_tables() || request.has_get_status();
 }
 
-// A leader may answer these by its lease alone. What it changes is fenced by the catalogue.
+// These change nothing and may have long answers, so they wait for the clock's check, and their answers do
+// not.
 bool shows_tables(const pb::Request& request) {
   return request.has_open_table() || request.has_list_tables() || request.has_list_versions() ||
+         request.has_list_jobs() ||
          (request.has_view() && !request.view().has_create() && !request.view().has_remove()) ||
          (request.has_takedown() && !request.takedown().has_piece());
+}
+
+// Status must come quickly when machines are silent, and says only what this leader sees. An old ticket can
+// only get a change refused. The others are the calls of a read that is open.
+bool needs_no_clock(const pb::Request& request) {
+  return request.has_get_status() || request.has_get_ticket() || request.has_pin() ||
+         request.has_close_table() || request.has_open_group() || request.has_locate() ||
+         request.has_locate_spread() || request.has_read_hidden();
 }
 
 // A look-up names both of its bounds. `to` alone is no sign of one: a transfer sets it for a range's last
@@ -66,7 +77,7 @@ Node::Node(AgreedConfig& agreed, const ClusterFile& cluster, NodeId id)
                     },
                 .lasting = {is_takedown_record, revive_takedowns}}),
       config_sync_(agreed, context_.network, id),
-      gate_(agreed, context_.network, id) {
+      gate_(agreed, context_.network, id, lookups_.witnesses()) {
   context_.network.serve([this](const Call& call) { receive(call); });
 }
 
@@ -196,7 +207,10 @@ void Node::pass_to_leader(const Call& call, const std::shared_ptr<pb::Request>& 
   const auto deliver = [=, this] {
     membership_.deliver(is_read(*request) ? *request : std::move(*request), call);
   };
-  if (!shows_tables(*request)) return deliver();
+  if (!shows_tables(*request)) {
+    if (call->from.node != kNoNode || needs_no_clock(*request)) return deliver();
+    return deliver_and_check_clock(call, std::move(*request));
+  }
   clock_checks_.post([=, this, came_us = steady_us()] {
     try {
       lookups_.witnesses().clear(came_us, *context_.cluster.get(), context_.network);
@@ -205,6 +219,39 @@ void Node::pass_to_leader(const Call& call, const std::shared_ptr<pb::Request>& 
       call->refuse({fault_of(error), error.what()});
     }
   });
+}
+
+// The catalogue fences what a leader changes, but a refusal, or a request that finds nothing to change, goes
+// by the lease alone. So the answer waits for the clock's check, which holds up no write. If that raises
+// doubt, the answer stands only if the leader can prove that the same term still lasts.
+void Node::deliver_and_check_clock(const Call& call, pb::Request request) {
+  const auto check = [this, call, came_us = steady_us(), doubted_ms = clock_doubted_ms.load(),
+                      epoch = membership_.own_epoch()](const Reply& reply) {
+    const auto respond = [call, reply](const Reply& proof) {
+      // Not kStale, which would tell the client that its request has had no effect.
+      if (proof.error)
+        return call->refuse({Fault::kUnreachable, "the leader's machine may have stood still"});
+      call->pass_on(reply);
+    };
+    try {
+      lookups_.witnesses().clear(came_us, *context_.cluster.get(), context_.network);
+      if (clock_doubted_ms == doubted_ms) return respond({});
+      pb::Request probe;
+      probe.mutable_get_ticket();
+      membership_.deliver(std::move(probe), make_incoming(call->from, {}, call->connection, respond), epoch);
+    } catch (const std::exception& error) {
+      respond({.error = Error(fault_of(error), error.what())});
+    }
+  };
+  const Call held = make_incoming(call->from, call->charge, call->connection, [=, this](Reply reply) {
+    if (reply.error && reply.error->fault() == Fault::kStale) return call->pass_on(std::move(reply));
+    clock_checks_.post(std::bind_front(check, std::move(reply)));
+  });
+  try {
+    membership_.deliver(std::move(request), held);
+  } catch (const std::exception& error) {
+    held->refuse({fault_of(error), error.what()});
+  }
 }
 
 // Its commands have no connection, so their outcomes carry no heartbeats.

@@ -37,6 +37,7 @@ class Node {
   void receive(const Call& call);
   void serve(Call call, const std::shared_ptr<pb::Request>& request);
   void pass_to_leader(const Call& call, const std::shared_ptr<pb::Request>& request);
+  void deliver_and_check_clock(const Call& call, pb::Request request);
   void serve_bundle(const Call& call, const pb::Request& request);
   void start_attempt(const Call& call, const std::shared_ptr<const pb::Request>& request);
   void answer_inventory(const Call& call, const pb::GetInventory& request);
@@ -69,7 +70,6 @@ class Node {
   const std::string error_prefix_ = context_.name + ": ";
   Catalog catalog_;
   ConfigSync config_sync_;
-  TokenGate gate_;
   Membership membership_{context_, catalog_, config_sync_};
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
@@ -79,6 +79,7 @@ class Node {
   Backlog backlog_{context_.name};
   Exporter exporter_{context_};
   LookupService lookups_{context_, catalog_, [this] { return membership_.leader(); }};
+  TokenGate gate_;
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
   int64_t next_hashes_check_ms_ = 0;

@@ -25,11 +25,28 @@ void TokenGate::admit(const pb::Request& request, const std::shared_ptr<Incoming
                       std::function<void()> serve) {
   release();
   const bool is_own = call->secret.empty();
-  if (is_own || works_without_lease(request) || agreed_.accepts(call->secret)) return serve();
+  if (is_own || works_without_lease(request)) return serve();
+  const bool is_accepted = agreed_.accepts(call->secret);
+  // A piece of a file is long and shows nothing, and the calls that make it count are checked.
+  const bool needs_check = call->secret != agreed_.get()->tokens[0] && !request.has_write_file();
+  if (is_accepted && !needs_check) return serve();
   const size_t bytes = kBytesPerCall + request.ByteSizeLong();
-  if (waiting_bytes_ + bytes > kMostWaitingBytes) return refuse(*call);
+  // A check alone takes a moment, as a wait for a worker does.
+  if (!is_accepted && waiting_bytes_ + bytes > kMostWaitingBytes) return refuse(*call);
   waiting_bytes_ += bytes;
-  waiting_.push_back({call, std::move(serve), steady_ms() + kClientPatienceMs, bytes});
+  const int64_t came_us = steady_us();
+  waiting_.push_back({call, std::move(serve), steady_ms() + kClientPatienceMs, bytes,
+                      needs_check ? std::optional(came_us) : std::nullopt});
+  if (!needs_check) return;
+  clock_checks_.post([this, came_us] {
+    witnesses_.clear(came_us, *agreed_.cluster(), network_);
+    tick();
+  });
+}
+
+bool TokenGate::may_pass(const Waiting& one) const {
+  return (!one.check_us || (witnesses_.has_cleared(*one.check_us) && !agreed_.is_in_doubt())) &&
+         agreed_.accepts(one.call->secret);
 }
 
 // The callback runs on the network's thread.
@@ -42,20 +59,20 @@ void TokenGate::release() {
   while (!waiting_.empty() && (agreed_.is_current() || steady_ms() > waiting_.front().deadline_ms)) {
     // The network is about to close a connection whose token has ended, and its caller then tries again with
     // the new one. A refusal would pass for a fault of this node.
-    if (const Waiting& next = waiting_.front(); steady_ms() <= next.deadline_ms &&
-                                                !agreed_.accepts(next.call->secret) &&
-                                                !next.call->connection.expired())
-      return;
+    const Waiting& next = waiting_.front();
+    const bool passes = may_pass(next) && !next.call->connection.expired();
+    if (!passes && steady_ms() <= next.deadline_ms && !next.call->connection.expired()) return;
     const Waiting first = std::move(waiting_.front());
     waiting_.pop_front();
     waiting_bytes_ -= first.bytes;
-    agreed_.accepts(first.call->secret) && !first.call->connection.expired() ? first.serve()
-                                                                             : refuse(*first.call);
+    passes ? first.serve() : refuse(*first.call);
   }
 }
 
 void TokenGate::refuse(Incoming& call) const {
-  call.refuse({Fault::kUnreachable, agreed_.is_current() ? "the caller's token has ended" : kNoLeaseMessage});
+  call.refuse({Fault::kUnreachable, agreed_.is_current() && !agreed_.accepts(call.secret)
+                                        ? "the caller's token has ended"
+                                        : kNoLeaseMessage});
 }
 
 }  // namespace prefixsort

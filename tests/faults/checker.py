@@ -19,7 +19,7 @@ from .answers import (
 from .crashes import Crashes
 from .history import explain
 from .inputs import as_text
-from .model import Version
+from .model import Version, named_by, select, without
 from .record import Event
 from .steps import Steps
 
@@ -36,7 +36,7 @@ UNDONE = "was then rolled back or removed"
 ABANDONED = "the client went away while it was loading"
 GUARDS = ("--allow-empty", "--max-shrink", "was expected")
 NO_TABLE = "there is no table named"
-TAKEN_DOWN = "were taken down during this read"
+TAKEN_DOWN = "were taken down during this"  # read, or export
 DISK_ERRORS = ("No space left", "Input/output error")
 
 
@@ -304,10 +304,21 @@ class Checker:
         if event["kind"] == "submit":
             return is_merge(event) and (found_no_table(event) or self.was_undone(event, event["start"]))
         if TAKEN_DOWN in event["errors"]:
-            added = (one for one in self.of_kind("takedown") if one["table"] == event.get("table"))
-            added = (one for one in added if "removed" in one)
-            return any(one["start"] < event["end"] and event["start"] < one["end"] for one in added)
+            return self.was_overtaken(event)
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]
+
+    def was_overtaken(self, read: Event) -> bool:
+        """Whether a takedown of its table came meanwhile, and hides a key that it had yet to print."""
+
+        def concerns(one: Event) -> bool:
+            return one["table"] == read.get("table") and one["start"] < read["end"]
+
+        added = (one for one in self.of_kind("takedown") if "removed" in one and concerns(one))
+        takedowns = [named_by(one, "--prefix") for one in added if read["start"] < one["end"]]
+        last = bytes.fromhex(read.get("last", ""))
+        inputs = (self.steps.version((job,)).keys for job, one in self.committed.items() if concerns(one))
+        left = [key for keys in inputs for key in select(read, keys) if key >= last]
+        return without(left, takedowns) != left
 
     def may_lack_table(self, merge: Event) -> bool:
         """A merge may be queued behind the job that would have made its table, unless that job committed."""

@@ -14,7 +14,18 @@ from random import Random
 
 from .client import MIRROR_MODES, Client
 from .inputs import as_text
-from .ledger import Books, Entry, Hiding, Keys, Ledger, Restored, Version, find_unexplained, without
+from .ledger import (
+    Books,
+    Entry,
+    Hiding,
+    Keys,
+    Ledger,
+    Restored,
+    Version,
+    find_unexplained,
+    was_overtaken,
+    without,
+)
 from .nemesis import Nemesis
 from .patrons import HOSTS, Answer, Desk, Patron, host_prefix
 from .record import Event, await_true
@@ -383,6 +394,8 @@ class Clerk:
             expect(self.books[name].takedowns == ledger.takedowns, f"the takedowns of {name} have changed")
         self.bed.record.add("clerk", changes=len(self.entries), reads=len(self.patron.reads))
         expect(not (wrong := find_unexplained(self.entries, self.patron.reads)), wrong)
+        for read, names in self.patron.overtaken:
+            expect(was_overtaken(self.entries, read, names), f"nothing excuses {read.what} at {read.start}")
 
     def kept_now(self, table: str) -> list[int]:
         self.listing(table)

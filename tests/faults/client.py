@@ -21,7 +21,9 @@ HEAD_BYTES = 700
 
 
 def describe_keys(text: bytes) -> Event:
-    return {"bytes": len(text), "sha1": hashlib.sha1(text).hexdigest(), "head": text[:HEAD_BYTES].hex()}
+    last = text[text.rfind(b"\n", 0, -1) + 1 :].removesuffix(b"\n")
+    ends = {"head": text[:HEAD_BYTES].hex(), "last": last[:HEAD_BYTES].hex()}
+    return {"bytes": len(text), "sha1": hashlib.sha1(text).hexdigest()} | ends
 
 
 def name_of(table: str, version: int | None) -> str:

@@ -127,6 +127,26 @@ def digest_of(text: bytes) -> bytes:
     return hashlib.sha1(text).digest()
 
 
+def was_overtaken(entries: list[Entry], read: Read, names: list[str]) -> bool:
+    """Whether a takedown of what it read came meanwhile, and hides a key that it had yet to print."""
+
+    def hidings(books: Books) -> set[Hiding]:
+        tables = [name.partition("@")[0] for name in names]
+        return {*hidings_of(books, *tables, *(member for one in tables for member in books[one].members))}
+
+    begun = [entry for entry in entries if entry.start <= read.end]
+    first = max(at for at, entry in enumerate(begun) if entry.end <= read.start)
+    for at, opened in enumerate(begun[first:], first):
+        if not read.fits(opened.books):
+            continue
+        left = as_text(read.due(opened.books) or [])[read.size :].split(b"\n")[:-1]
+        left = [line.partition(b"\t")[2] for line in left] if len(names) == 2 else left  # a diff's
+        later = set[Hiding]().union(*(hidings(entry.books) for entry in begun[at:]))
+        if without(left, later - hidings(opened.books)) != left:
+            return True
+    return False
+
+
 def find_unexplained(entries: list[Entry], reads: list[Read]) -> str:
     """Gives each read the earliest change that explains it, given all that ended before it began."""
     ends = sorted((entry.end, number) for number, entry in enumerate(entries))

@@ -75,6 +75,7 @@ class Patron:
     def __init__(self, desk: Desk, books: Callable[[], Books], token: str) -> None:
         self.desk, self.bed, self.books, self.token = desk, desk.bed, books, token
         self.reads: list[Read] = []
+        self.overtaken: list[tuple[Read, list[str]]] = []  # with the names read; the clerk judges each excuse
         self.tagged: dict[tuple[str, str], bytes] = {}
         self.must_succeed = False
 
@@ -107,6 +108,9 @@ class Patron:
         if code == 0 or text or is_missing:
             self.add(start, " ".join(map(str, words)), due, None if is_missing else text, code == 0)
         is_overtaken = TAKEN_DOWN in said and start < self.desk.hiding_until
+        if is_overtaken and self.must_succeed:
+            read = Read(start, self.bed.record.now(), str(words), due, len(text), digest_of(text), False)
+            self.overtaken.append((read, [*map(str, words[1:])]))
         expect(code == 0 or is_missing or is_overtaken or not self.must_succeed, f"{words} failed: {said}")
         return code == 0
 

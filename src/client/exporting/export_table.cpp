@@ -58,6 +58,11 @@ void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& tabl
          table.name());
 }
 
+void refuse_overtaken_export(const TableSet& tables) {
+  fail(Fault::kFailed, "some keys of {} were taken down during this export; run it again",
+       tables.summary().name());
+}
+
 Exported export_table(TableSet& tables, const ExportOptions& options) {
   const std::vector<ReadOptions> parts = plan_parts(tables, options.parts);
   ExportFolder folder(options.dir, options.format, parts.size());
@@ -73,6 +78,7 @@ Exported export_table(TableSet& tables, const ExportOptions& options) {
                                  export_threads() / parts.size());
   });
   check_totals(written, tables.summary());
+  if (tables.has_newly_hidden_keys()) refuse_overtaken_export(tables);
   folder.publish();
   return {parts.size()};
 }

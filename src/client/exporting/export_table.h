@@ -20,7 +20,8 @@ struct Exported {
   bool is_earlier_try = false;  // it has only finished one, which has the view as it was then
 };
 
-// Writes a folder of this client's that appears whole, and only if its keys add up to the table.
+// Writes a folder of this client's that appears whole, and only if its keys add up to the table and none of
+// them has been taken down meanwhile.
 Exported export_table(TableSet& tables, const ExportOptions& options);
 
 // Its steps, which an export on the nodes has too. `advance` gets the bytes read since it was last called.
@@ -29,5 +30,6 @@ std::vector<ReadOptions> plan_parts(TableSet& tables, std::optional<uint64_t> co
 Totals write_part(TableSet& tables, const ReadOptions& part, PartWriter& writer,
                   const std::function<void(uint64_t)>& advance, size_t threads = 1);
 void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table);
+[[noreturn]] void refuse_overtaken_export(const TableSet& tables);
 
 }  // namespace prefixsort

@@ -98,12 +98,15 @@ Exported write_and_publish(TableSet& tables, const ExportOptions& options,
     work.run(left, write_request, [&](const std::string&) {
       options.progress(tables.summary().totals().bytes() / parts.size() * ++done);
     });
-    if (!parse<pb::IdSet>(work.run_one(publish)).stretches().empty()) return {.is_earlier_try = true};
+    if (!tables.has_newly_hidden_keys()) {
+      if (!parse<pb::IdSet>(work.run_one(publish)).stretches().empty()) return {.is_earlier_try = true};
+      return {parts.size(), kept.size()};
+    }
   } catch (const Error& error) {
     if (error.fault() == Fault::kBadInput) throw;
     fail(error.fault(), "{}. The same command resumes the export", error.what());
   }
-  return {parts.size(), kept.size()};
+  refuse_overtaken_export(tables);
 }
 
 }  // namespace

@@ -51,7 +51,9 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
     if (version != nullptr) *request.mutable_open_table()->mutable_version() = *version;
     try {
       take_view(client.ask<pb::TableView>(request, options), options);
-      takedown_watch_.emplace(client, *view_.head, request.open_table().bounds());
+      takedown_watch_.emplace(client, *view_.head, request.open_table().bounds(), [this] {
+        if (watcher_) watcher_(ReadStep::kGoOn);
+      });
     } catch (const Error& error) {
       if (version != nullptr && error.fault() == Fault::kMissing)
         throw Outlived(

@@ -55,9 +55,8 @@ class OpenTable {
   // As of its opening.
   const HiddenKeys& taken_down() const { return view_.taken_down->keys; }
   // For those that come later.
-  TakedownGuard takedown_guard() const {
-    return TakedownGuard(takedown_watch_ ? &*takedown_watch_ : nullptr);
-  }
+  TakedownWatch* takedown_watch() const { return takedown_watch_ ? &*takedown_watch_ : nullptr; }
+  TakedownGuard takedown_guard() const { return TakedownGuard(takedown_watch()); }
   const pb::Hiding& taken_down_message() const { return view_.taken_down->message; }
   const pb::Hiding& taken_down_offer() const { return view_.head->taken_down(); }  // only names a long list
   size_t ranges() const { return view_.ranges.size(); }

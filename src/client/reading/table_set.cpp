@@ -78,6 +78,42 @@ std::optional<std::string> TableSet::step(const std::string& key, int64_t keys) 
   return nearest;
 }
 
+bool TableSet::has_newly_hidden_keys() {
+  TakedownWatch& by_name = *head().takedown_watch();
+  if (has_keys_hidden_by(by_name)) return true;
+  return by_name.has_lost_its_tables() && std::ranges::any_of(members_, [&](Member* one) {
+           return has_keys_hidden_by(*one->table.takedown_watch());
+         });
+}
+
+// More may come while a long list is looked up.
+bool TableSet::has_keys_hidden_by(TakedownWatch& watch) {
+  std::shared_ptr<const TakenDown> checked;
+  for (auto hidden = watch.changed_by_now(); hidden != checked; hidden = watch.changed_by_now()) {
+    if (has_any_of(hidden->keys, checked ? checked->keys : head().taken_down())) return true;
+    checked = hidden;
+  }
+  return false;
+}
+
+// Each entry that `known` lacks costs a look-up.
+bool TableSet::has_any_of(const HiddenKeys& hidden, const HiddenKeys& known) {
+  for (const auto list : {&HiddenKeys::keys, &HiddenKeys::prefixes, &HiddenKeys::urls}) {
+    KeyMatcher old(KeyList::Cursor(known.*list), KeyList::Cursor(known.*list));
+    for (KeyList::Cursor listed(hidden.*list); listed.next();) {
+      const std::string entry(listed.entry().key);
+      if (old.seek(entry) == entry) continue;
+      KeyBounds bounds = opened_;
+      bounds.keep_prefix(list == &HiddenKeys::urls ? std::string(stem_of(entry)) : entry);
+      if (list == &HiddenKeys::keys) bounds.to = entry + '\0';
+      HiddenKeyMatcher matcher(hidden, bounds.from);
+      for (Cursor keys(*this, bounds); keys.next();)
+        if (matcher.matches(keys.entry().key)) return true;
+    }
+  }
+  return false;
+}
+
 TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds)
     : memory_(set.head().client().read_budget()), at_entry_(set.members_.size()) {
   // Only the ranges within the opened bounds are known, so those need no search.

@@ -39,6 +39,9 @@ class TableSet {
   // As TableSeeker's, by the table that gets least far.
   std::optional<std::string> step(const std::string& key, int64_t keys);
 
+  // Whether any of its keys has been taken down since it was opened. It must have been opened at the leader.
+  bool has_newly_hidden_keys();
+
   // The keys within some bounds, each as often as the table that has it most. Entries carry no LCPs.
   class Cursor {
    public:
@@ -69,6 +72,8 @@ class TableSet {
   static Member open_head(ClusterClient& client, const std::string& name, const Options& options);
   void open_tables(const Options& options);
   void add_up();
+  bool has_keys_hidden_by(TakedownWatch& watch);
+  bool has_any_of(const HiddenKeys& hidden, const HiddenKeys& known);
 
   KeyBounds opened_;
   Member head_;

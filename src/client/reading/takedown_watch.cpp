@@ -7,17 +7,17 @@
 namespace prefixsort {
 namespace {
 
-constexpr int64_t kPatienceMs = 1'500;
-// A read goes on at most of its pace while nobody answers.
-constexpr int64_t kAfterSilenceMs = 5'000;
+constexpr int64_t kPatienceMs = 60'000;  // as long as a read waits for a silent holder
 
 // With a reader on every node, the leader gets at most 200 questions a second.
 int64_t gap_ms(size_t nodes) { return std::max<int64_t>(1'000, 5 * static_cast<int64_t>(nodes)); }
 
 }  // namespace
 
-TakedownWatch::TakedownWatch(ClusterClient& client, const pb::TableView& opened, const pb::Bounds& bounds)
+TakedownWatch::TakedownWatch(ClusterClient& client, const pb::TableView& opened, const pb::Bounds& bounds,
+                             std::function<void()> check)
     : client_(client),
+      options_{.patience_ms = kPatienceMs, .check = std::move(check), .takes_stand_in = true},
       tables_(opened.tables().begin(), opened.tables().end()),
       next_ms_(boot_ms() + gap_ms(client.node_count())) {
   pb::OpenTable& open = *request_.mutable_open_table();
@@ -29,20 +29,35 @@ TakedownWatch::TakedownWatch(ClusterClient& client, const pb::TableView& opened,
 
 std::shared_ptr<const TakenDown> TakedownWatch::changed() {
   const std::lock_guard lock(mutex_);
-  if (boot_ms() < next_ms_) return changed_;
-  const AskOptions options{.patience_ms = kPatienceMs, .takes_stand_in = true};
+  while (boot_ms() >= next_ms_) ask();
+  return changed_;
+}
+
+std::shared_ptr<const TakenDown> TakedownWatch::changed_by_now() {
+  std::unique_lock lock(mutex_);
+  next_ms_ = 0;
+  lock.unlock();
+  return changed();
+}
+
+void TakedownWatch::ask() {
+  if (failure_) throw Error(*failure_);
   try {
-    const auto view = client_.ask<pb::TableView>(request_, options);
+    const auto view = client_.ask<pb::TableView>(request_, options_);
     if (!tables_.empty() && !std::ranges::equal(view.tables(), tables_)) has_lost_its_tables_ = true;
     if (view.summary().takedowns() != request_.open_table().held_takedowns())
-      changed_ = share_taken_down(client_, view.taken_down(), options);
+      changed_ = share_taken_down(client_, view.taken_down(), options_);
     request_.mutable_open_table()->set_held_takedowns(view.summary().takedowns());
-    next_ms_ = boot_ms() + gap_ms(client_.node_count());
   } catch (const Error& error) {
-    // A list that has changed while it was fetched is asked for again at the next look.
-    if (error.fault() != Fault::kConflict) next_ms_ = boot_ms() + kAfterSilenceMs;
+    if (error.fault() == Fault::kConflict) return;  // the list has changed while it was fetched
+    // A leader of an earlier release takes this for an opening, and the table may have been removed.
+    if (error.fault() != Fault::kMissing) {
+      failure_.emplace(error.fault(), fmt::format("cannot tell whether keys of {} have been taken down: {}",
+                                                  name(), error.what()));
+      throw Error(*failure_);
+    }
   }
-  return changed_;
+  next_ms_ = boot_ms() + gap_ms(client_.node_count());
 }
 
 void TakedownGuard::look(std::string_view key) {

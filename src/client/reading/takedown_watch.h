@@ -11,23 +11,30 @@ namespace prefixsort {
 // Tells a long read of the takedowns that have come since it began. Thread-safe.
 class TakedownWatch {
  public:
-  TakedownWatch(ClusterClient& client, const pb::TableView& opened, const pb::Bounds& bounds);
+  // `check` is called while it waits, and may throw.
+  TakedownWatch(ClusterClient& client, const pb::TableView& opened, const pb::Bounds& bounds,
+                std::function<void()> check);
 
   const std::string& name() const { return request_.open_table().name(); }
-  // All that was hidden about a second ago, or null if that has never changed. While neither a leader nor
-  // the keepers answer, it goes by what it last heard.
+  // All that was hidden about a second ago, or null if that has never changed. It waits for a leader or the
+  // keepers, and throws if they stay silent: they may only be cut off from this reader.
   std::shared_ptr<const TakenDown> changed();
+  std::shared_ptr<const TakenDown> changed_by_now();
   // Whether it was a view, whose name has since stood for other tables or for none.
   bool has_lost_its_tables() const { return has_lost_its_tables_; }
 
  private:
+  void ask();
+
   ClusterClient& client_;
+  const AskOptions options_;
   std::mutex mutex_;
   pb::Request request_;
   const std::vector<std::string> tables_;
   std::atomic<bool> has_lost_its_tables_ = false;
   int64_t next_ms_;
   std::shared_ptr<const TakenDown> changed_;
+  std::optional<Error> failure_;  // so that the read's other threads do not each wait as long
 };
 
 // Ends a read rather than let it give a key that was taken down meanwhile. To leave that key out would make

@@ -28,13 +28,14 @@ def sent_bytes():
     return listed["nftables"][-1]["counter"]["bytes"]
 
 
-def show(control):
+def show(control, misses_all=False):
     c = Cluster(4)
     dice = random.Random(1)
     keys = [base64.b64encode(dice.randbytes(600)) for _ in range(100_000)]
     c.must("submit", "t", "--shared", c.write("keys", keys), "--mirror", "before-commit")
     old = c.client("old")
-    c.must("cluster", "rotate")
+    if not misses_all:
+        c.must("cluster", "rotate")
     c.slow_links("20mbit")
     reader = subprocess.Popen(c.argv("cat", "t", at=old), stdout=subprocess.DEVNULL)
     time.sleep(1.5)
@@ -42,6 +43,8 @@ def show(control):
     time.sleep(2)
     with c.frozen_machine(HOLDER, with_clocks=not control):
         c.must("cluster", "drain", f"n{HOLDER}")
+        if misses_all:
+            c.must("cluster", "rotate")
         c.must("cluster", "rotate", "--finish")
         nft(f"m{HOLDER}", "add counter inet t sent")
         nft(f"m{HOLDER}", "add chain inet t o { type filter hook output priority 0; }")
