@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** These merges are now urgent, and an urgent merge that removes keys is treated as an append is: in sharing ranges, and in letting the version before it finish its copies (`is_live_edit`). Other merges still wait for all ranges, since their callers can.
 
-**Test.** The case `correction-during-drain-stops-posts`, and its variant `deleted`. Its variant `killed` rests on placement: if the lost machine held the changed range, even the plain post of its set-up waits for that range's repair.
+**Test.** The case `correction-during-drain-stops-posts`, and its variant `deleted`.
 
-**Cost.** The version of such a merge may have ranges at risk, if its base had.
+**Cost.** The version of such a merge may have one of a range's two copies on the drained node. After the loss of a machine it [waits for the repair](append-commits-beside-single-copies.md).

@@ -17,4 +17,4 @@ The first attempt only hurried the changed ranges. The case then passed or faile
 
 **Test.** The cases `drain-stops-posts-until-all-is-copied` and `repair-under-steady-appends`, and `VersionsShareTheirCopiesAndAHurriedOneGoesBesideThem`.
 
-**Cost.** A version that an append has just committed may have ranges at risk, if its base had. After the loss of a machine, posts that touch many ranges still wait for most of the repair.
+**Cost.** A version that an append has just committed may have one of a range's two copies on the drained node. The part of this fix for a lost machine broke the first promise, and [was undone](append-commits-beside-single-copies.md).

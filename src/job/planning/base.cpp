@@ -35,19 +35,24 @@ std::vector<std::optional<Base::Overlap>> Base::overlaps(const KeyList& splitter
 }
 
 bool Base::may_share(size_t range, const World& world) const {
-  return shares_ranges_at_risk ? first_holder(range, world) != kNoNode
-                               : machines_keeping(world, version.holders(range)) == 2;
+  std::optional<uint32_t> machine;
+  for (const NodeId node : version.holders(range)) {
+    if (!world.keeps(node) && !is_leaving_holder(node, range, world)) continue;
+    if (machine && *machine != world.machine(node)) return true;
+    machine = world.machine(node);
+  }
+  return false;
 }
 
 bool Base::is_leaving_holder(NodeId node, size_t range, const World& world) const {
   NodeView undrained = world.nodes.at(node);
-  return shares_ranges_at_risk && std::exchange(undrained.drained, false) && undrained.keeps() &&
+  return counts_leaving_holders && std::exchange(undrained.drained, false) && undrained.keeps() &&
          std::ranges::count(version.holders(range), node) > 0 &&
          machines_keeping(world, version.holders(range)) < 2;
 }
 
 NodeId Base::coming_holder(size_t range, NodeId owner, const World& world) const {
-  for (NodeId node = 0; shares_ranges_at_risk && files != nullptr && node < world.nodes.size(); ++node) {
+  for (NodeId node = 0; counts_leaving_holders && files != nullptr && node < world.nodes.size(); ++node) {
     if (world.keeps(node) && world.machine(node) != world.machine(owner) &&
         files->shares_layers(owner, version.file(range), node))
       return node;

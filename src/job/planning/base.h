@@ -16,9 +16,9 @@ struct Base {
   uint64_t copy_bytes = 0;  // on disk, of one copy of each range
   std::function<pb::DiskRefusal()> refusal = [] { return pb::DiskRefusal(); };  // of its mirror
   std::function<void(size_t range)> hurry = [](size_t) {};  // the job waits for this range's second copy
-  // An append leaves the ranges that it does not touch as safe as they are, and their repair goes on. That
+  // An append counts the copies on a node that is being drained, so it need not wait for the drain. That
   // takes a base that has been mirrored, since a spread range's runs go with its version.
-  bool shares_ranges_at_risk = false;
+  bool counts_leaving_holders = false;
   const FileIndex* files = nullptr;
 
   // The ranges with keys that a range of tonight's overlaps. There is one, unless the plan joins them.
@@ -32,7 +32,7 @@ struct Base {
   };
   // For each of tonight's ranges.
   std::vector<std::optional<Overlap>> overlaps(const KeyList& splitters) const;
-  // Whether the new version may take the range over as it is held now.
+  // Whether two machines have the range, so that the new version may take it over as it is held now.
   bool may_share(size_t range, const World& world) const;
   // Whether the node is being drained, but has the range's only other copy. That is a sound one, so an append
   // may put its delta there, and the drain moves both.

@@ -80,14 +80,11 @@ bool Scheduler::has_leaving_partner(uint32_t number, uint64_t attempt) const {
   });
 }
 
-// Then the base's own copies make the range safe, and the empty delta needs none. Input that -u has dropped
-// as repeats is confirmed all the same, so it needs both of them.
+// Then the base's own copies make the range safe, and the empty delta needs none.
 bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
   const std::optional<Base::Overlap>& base = ranges_[number].base;
-  const pb::SegmentMetadata& metadata = job_.files.attempts.at(attempt).metadata;
-  if (!metadata.change().none() || !base || !job_.base) return false;
-  return metadata.input().totals().keys() == 0 ? job_.base->may_share(base->range, job_.world)
-                                               : machines_keeping(job_.world, base_holders(number)) == 2;
+  return job_.files.attempts.at(attempt).metadata.change().none() && base && job_.base &&
+         job_.base->may_share(base->range, job_.world);
 }
 
 // An update reads little or nothing of the copies that the new version rests on, so their holders check them
@@ -99,19 +96,18 @@ void Scheduler::check_base(uint32_t number) {
   if (!range.base || !job_.base) return;
   const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata.has_parent();
   if (!range.updates && !is_delta && !range.is_gap) return;
-  const auto require = [&](NodeId node, const auto& name) {
-    const bool counts = job_.world.keeps(node) ||
-                        (is_delta && job_.base->is_leaving_holder(node, range.base->range, job_.world));
+  const auto require = [&](NodeId node, uint32_t at, const auto& name) {
+    const bool counts = job_.world.keeps(node) || job_.base->is_leaving_holder(node, at, job_.world);
     if (counts && !checks_.require(node, name)) unchecked_.insert(number);
   };
   for (const uint32_t at : range.base->all) {
-    for (const NodeId node : job_.base->version.holders(at)) require(node, job_.base->version.key(at));
+    for (const NodeId node : job_.base->version.holders(at)) require(node, at, job_.base->version.key(at));
   }
   if (!is_delta || is_unchanged(number, range.winner)) return;
   // There the base is left only as a layer, which is checked with its delta.
   for (const NodeId node : job_.files.attempts.at(range.winner).copies) {
     if (std::ranges::count(base_holders(number), node) == 0)
-      require(node, file_name(job_.record.id(), pb::KIND_SEGMENT, range.winner));
+      require(node, range.base->range, file_name(job_.record.id(), pb::KIND_SEGMENT, range.winner));
   }
 }
 

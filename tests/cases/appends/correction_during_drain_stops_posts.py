@@ -1,8 +1,7 @@
 """A node is drained over thin links, which takes minutes. Meanwhile one client posts a capture again with
 another status, and then another posts a new capture. Both must be taken.
 
-In the control the first post is of a new capture too. In the variants it is a `/delete`, or the machine is
-killed, not drained."""
+In the control the first post is of a new capture too. In the variant it is a `/delete`."""
 
 import os
 import time
@@ -18,7 +17,7 @@ def capture(page, status=200):
     return f"org,a)/{page} 20260101000000 http://a.org/{page} text/html {status} ABC - - 9 0 a.gz\n".encode()
 
 
-def show(control, deleted=False, killed=False):
+def show(control, deleted=False):
     c = MachineCluster(4, memory="256M")
     generate("in/a", "binary", "--bytes", "250M")
     c.must("submit", "live", "-u", "--shared", ROOT + "/in/a", "--mirror", "before-commit")
@@ -27,7 +26,7 @@ def show(control, deleted=False, killed=False):
     assert post(c, "/outback/live", capture("a"), leader)[0] == 200
     c.slow_links("4mbit")
     gone = 2 if leader == 3 else 3
-    c.kill(gone) if killed else c.spawn("cluster", "drain", f"n{gone}")
+    c.spawn("cluster", "drain", f"n{gone}")
     until(lambda: c.table("live")["at_risk"], "the repair")
     before = post(c, "/outback/live", capture("b"), leader)
     assert before[0] == 200, before

@@ -1,7 +1,7 @@
 """A machine with part of a table is drained over thin links, so that one copy outlasts several appends. A
 writer posts to all ranges all the while. Posts must be taken during the drain, and that must end. In the
-variant the machine is killed, the posts go to one range, and the table must get its second copies back. The
-control posts to another table."""
+variant the machine is killed, the posts go to one range, and the table must get its second copies back, with
+no post confirmed before that. The control posts to another table."""
 
 import itertools
 import threading
@@ -45,6 +45,6 @@ def show(control, killed=False):
     writer.join()
     added = c.table("live")["keys"] - before
     is_right = set(statuses) == {200} and added == (0 if control else len(statuses) * len(starts))
-    return not (has_ended and is_right and any(beside)), (
+    return not (has_ended and is_right and any(beside) == (control or not killed)), (
         f"ended: {has_ended}, beside {sum(beside)} posts; {len(statuses)} got {set(statuses)}, adding {added}"
     )
