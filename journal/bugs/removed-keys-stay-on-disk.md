@@ -1,17 +1,18 @@
 # Removed keys stayed on the disks
 
-A limit that a model took from the manual. **It is partly open.**
+A limit that a model took from the manual.
 
 **How it showed.** After `merge --remove --keep 1`, the keys stayed in the table's files until an eighth of their range was removed or a third added. In a table that changes little, that was never.
 
 **Cause.** A removal is a delta on top of a whole file, which was rewritten only once that paid for itself.
 
-**Fix.** A whole file that is a week old is also due once every kept version has removed any key above it. After two weeks the rewrite no longer waits for an idle node. The age is the file's own, so it outlasts restarts, and a wrong clock only moves the rewrite.
-To rewrite at once would make each `/delete` of one capture rewrite a range on two nodes.
+**Fix.** A whole file is also due once it is a minute old and every kept version has removed any key above it. Such a *purge* does not wait for an idle node. The age is the file's own, so it outlasts restarts.
+Purges take at most a fiftieth of a node's time, after a first minute's worth, and the oldest files go first. So steady `/delete`s cannot have a node rewrite its files all day, and merges of deltas go on while purges wait.
 
-**What is left.** The keys stay for that week or two. They stay longer in two cases: if the kept versions rest on different merges of the same deltas, until the next version, since rewriting each would store the range twice; and if they were added by a small delta, while others need the bundle that holds it.
-`submit --from-scratch --keep 1` clears them at once.
+The first fix bounded that cost by waiting until the file was a week old. Removed keys then stayed for a week or two, however little their rewrite would have cost.
 
-**Test.** The case `removed-keys-stay-for-good` and `compaction_test.cpp`. The case `removed-keys-stay-on-disk` shows the delay, and is marked.
+**What is left.** The keys stay longer if the kept versions rest on different merges of the same deltas, until the next version, since rewriting each would store the range twice.
 
-**Cost.** A range that loses keys all the time is rewritten once a week, in the background and without traffic. After the upgrade, each older range with removed keys is rewritten once.
+**Test.** The cases `removed-keys-stay-on-disk` and `removed-keys-stay-for-good`, and `compaction_test.cpp`.
+
+**Cost.** A range that loses keys every night is rewritten every night, in the background and without traffic. After the upgrade, each older range with removed keys is rewritten once. Not timed.

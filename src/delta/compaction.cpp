@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/haste.h"
+
 namespace prefixsort {
 namespace {
 
@@ -13,20 +15,31 @@ uint64_t removed_keys(Layers stack, size_t at) {
 }
 uint64_t changed_keys(Layers stack, size_t at) { return stack[at].own_keys + removed_keys(stack, at); }
 
-// The lowest delta that is *ripe* for flattening, or the stack's size. Up to it, a third of the base has been
+// The lowest delta whose flattening pays, or the stack's size. Up to it, a third of the base has been
 // added or an eighth removed, so many times over. Added keys take little more room in deltas than in a base.
-// Or any key has been removed from a base that is so many weeks old, since that key should leave the disk.
-size_t first_ripe(Layers stack, uint64_t times = 1) {
+size_t first_to_pay(Layers stack, uint64_t times = 1) {
   uint64_t changed = 0;
   for (size_t at = 1; at < stack.size(); ++at) {
     changed += (3 * stack[at].own_keys) + (8 * removed_keys(stack, at));
     const bool rests_on_old = at > 1 && std::ranges::any_of(stack.first(at), &LayerFigures::is_old);
-    if (stack[0].age_weeks >= times && removed_keys(stack, at) > 0) return at;
     // One large night has cost no merges, so it can pay for an earlier rewrite.
     if (std::max(changed, 5 * stack[at].own_keys) > times * stack[0].keys || rests_on_old) return at;
   }
   return stack.size();
 }
+
+// The lowest delta that removes any key, or the stack's size. A new base waits a little, so that one rewrite
+// serves a burst of removals.
+size_t first_removal(Layers stack) {
+  constexpr int64_t kLeastAgeMs = 60'000;
+  for (size_t at = 1; at < stack.size() && stack[0].age_ms >= hastened(kLeastAgeMs); ++at) {
+    if (removed_keys(stack, at) > 0) return at;
+  }
+  return stack.size();
+}
+
+// The lowest delta that is *ripe* for flattening.
+size_t first_ripe(Layers stack) { return std::min(first_to_pay(stack), first_removal(stack)); }
 
 // Deltas that should be one.
 struct Tier {
@@ -80,7 +93,7 @@ size_t deltas_to_merge(Layers stack, bool at_any_size) {
   return deltas > 1 ? deltas : 0;
 }
 
-std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
+std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks, bool may_purge) {
   constexpr size_t kUsualLayers = 5;
   constexpr uint64_t kOutgrownTimes = 3;
   std::set<FileKey> covered;  // a stack that ends there is the start of another
@@ -101,8 +114,10 @@ std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks) {
       return kOutgrownTimes * other.back().keys > stack.back().keys && holds_up(other, stack.first(end + 1));
     };
     while (end < stack.size() && std::ranges::none_of(stacks, is_in_the_way)) ++end;
-    const size_t flattened = end > ripe ? end : 0;
-    if (flattened > 0) add({stack[end - 1].key, true, first_ripe(stack, 2) < end});
+    const bool purges = first_to_pay(stack) >= end;
+    const size_t flattened = end > ripe && (may_purge || !purges) ? end : 0;
+    const bool is_urgent = first_to_pay(stack, 2) < end || (may_purge && first_removal(stack) < end);
+    if (flattened > 0) add({stack[end - 1].key, true, is_urgent, purges, stack[0].age_ms});
     for (const Tier& tier : tiers_of(stack, false)) {
       if (tier.end - tier.begin > 1 && tier.end > flattened)
         add({stack[tier.end - 1].key, false, stack.size() > kUsualLayers});

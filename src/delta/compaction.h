@@ -25,7 +25,7 @@ struct LayerFigures {
   uint64_t text_bytes = 0;  // of those, in a delta
   uint64_t stored_bytes = 0;
   uint64_t cursor_bytes = 0;  // that a reader holds for a delta
-  uint64_t age_weeks = 0;     // of a base's file
+  int64_t age_ms = 0;         // of a base's file
 };
 using LayerStack = std::vector<LayerFigures>;
 
@@ -37,8 +37,11 @@ struct Compaction {
   FileKey layer;
   bool flattens = false;   // or else merges
   bool is_urgent = false;  // or else it waits for an idle node, which one that takes appends never is
+  // It flattens only so that removed keys leave the disk. That may cost far more than their removal did.
+  bool purges = false;
+  int64_t age_ms = 0;  // of the base
 };
 // Takes the stacks of all segments that rest on one base.
-std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks);
+std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks, bool may_purge = true);
 
 }  // namespace prefixsort

@@ -23,8 +23,8 @@ class CompactedRange {
   }
   uint64_t keys(uint64_t number) const { return files_.at(number).figures.keys; }
   void make_old(uint64_t number) { files_.at(number).figures.is_old = true; }
-  void pass_weeks(uint64_t weeks) {
-    for (auto& [number, file] : files_) file.figures.age_weeks += weeks;
+  void pass_a_day() {
+    for (auto& [number, file] : files_) file.figures.age_ms += 86'400'000;
   }
 
   LayerStack stack(uint64_t number) const {
@@ -111,7 +111,7 @@ TEST(Compaction, TinyCommitsLeaveFewLayers) {
   }
 }
 
-TEST(Compaction, OneRemovedKeyLeavesOnceItsBaseIsAWeekOldAndNoVersionHasIt) {
+TEST(Compaction, OneRemovedKeyLeavesOnceNoVersionHasIt) {
   for (const size_t keep : {1, 2, 30}) {
     SCOPED_TRACE(keep);
     CompactedRange range(10'000'000);
@@ -119,16 +119,26 @@ TEST(Compaction, OneRemovedKeyLeavesOnceItsBaseIsAWeekOldAndNoVersionHasIt) {
     for (uint64_t night = 1; night <= 100; ++night) {
       last = range.add(last, 30'000, night == 1 ? 1 : 0);
       if (range.kept.size() > keep) range.kept.pop_front();
-      if (night % 7 == 0) range.pass_weeks(1);
+      range.pass_a_day();
       range.compact();
-      if (night < 7) {
-        ASSERT_EQ(range.stack(last)[0].keys, 10'000'000);
-      }
-      if (night < 8 + keep) continue;
-      for (const uint64_t version : range.kept) ASSERT_NE(range.stack(version)[0].keys, 10'000'000);
+      for (const uint64_t version : range.kept)
+        ASSERT_EQ(range.stack(version)[0].keys == 10'000'000, night < keep);
     }
     EXPECT_LT(range.stack(last)[0].keys, 10'300'000);  // no later rewrite has followed for its sake
   }
+}
+
+TEST(Compaction, MergesGoOnWhilePurgesMustWait) {
+  CompactedRange range(10'000'000);
+  range.kept = {range.add(range.add(range.add(0, 0, 1), 10), 10)};
+  const auto plan = [&](bool may_purge) {
+    return plan_compactions(std::vector(1, range.stack(3)), may_purge);
+  };
+  EXPECT_FALSE(plan(true).at(0).flattens);  // the base is new
+  range.pass_a_day();
+  EXPECT_TRUE(plan(true).at(0).purges);
+  ASSERT_EQ(plan(false).size(), 1);
+  EXPECT_FALSE(plan(false)[0].flattens);
 }
 
 TEST(Compaction, ABaseStaysWhileAnyVersionReadsIt) {

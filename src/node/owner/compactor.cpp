@@ -1,5 +1,6 @@
 #include "node/owner/compactor.h"
 
+#include "base/haste.h"
 #include "base/log.h"
 #include "delta/bundle.h"
 #include "delta/merge_deltas.h"
@@ -182,15 +183,25 @@ void Compactor::step() {
   });
 }
 
+// Removals that never end would otherwise have the node rewrite its files all day.
+void Compactor::pace_purges(int64_t took_ms) {
+  constexpr int64_t kShare = 50;
+  constexpr int64_t kBurstMs = 60'000;
+  next_purge_ms_ = std::max(next_purge_ms_, steady_ms() - (kShare * kBurstMs)) + (kShare * took_ms);
+}
+
 bool Compactor::pass() {
   const uint64_t version = node_.store.version();
   if ((version == seen_version_ && steady_ms() < retry_ms_) || steady_ms() < next_plan_ms_) return false;
   const int64_t began_ms = steady_ms();
   std::vector<Compaction> plan;
+  const bool may_purge = began_ms >= next_purge_ms_;
   for (const FileKey& base : node_.store.bases())
-    std::ranges::copy(plan_compactions(node_.store.stacks_on(base)), std::back_inserter(plan));
+    std::ranges::copy(plan_compactions(node_.store.stacks_on(base), may_purge), std::back_inserter(plan));
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
-  std::ranges::sort(plan, {}, [](const Compaction& one) { return std::pair(one.flattens, one.layer); });
+  std::ranges::sort(plan, {}, [](const Compaction& one) {
+    return std::tuple(one.flattens, one.purges, -one.age_ms, one.layer);
+  });
   MergedDeltas merged(node_.store);
   next_plan_ms_ = steady_ms() + (20 * (steady_ms() - began_ms));
   const int64_t stale_ms = std::max(next_plan_ms_, steady_ms() + 1000);
@@ -205,9 +216,12 @@ bool Compactor::pass() {
       const std::lock_guard turn(one_at_a_time);
       if (!one.flattens) return merge_layers(node_.store, one.layer, false, &merged);
       merged.flush();
-      flatten_layer(node_, one.layer, true);
+      flatten_layer(node_, one.layer, !one.purges || node_.tasks.count() == 0);
     };
+    const int64_t work_ms = steady_ms();
+    if (one.purges && work_ms < next_purge_ms_) break;
     const bool is_done = attempt(work);
+    if (one.purges) pace_purges(steady_ms() - work_ms);
     if (is_done && steady_ms() > stale_ms) return true;
     has_failed |= !is_done;
   }
@@ -218,8 +232,8 @@ bool Compactor::pass() {
   failed_passes_ = has_failed ? failed_passes_ + 1 : 0;
   const int64_t pause_ms =
       std::max(int64_t{1000} << std::min(failed_passes_, 5U), 20 * (steady_ms() - began_ms));
-  constexpr int64_t kHourMs = 3'600'000;  // a base also comes due by its age
-  retry_ms_ = steady_ms() + (has_failed ? pause_ms : kHourMs);
+  constexpr int64_t kLookMs = 20'000;  // purges come due by the clock alone
+  retry_ms_ = steady_ms() + (has_failed ? pause_ms : hastened(kLookMs));
   return false;
 }
 

@@ -13,7 +13,7 @@ void merge_with_small_layers(Store& store, Member& delta);
 // merge's memory, or the compactor is far behind, this merges or flattens at once. A failure is only logged.
 void limit_layers(NodeContext& node, const pb::FileName& name);
 
-// Merges and flattens in the background, so that reads stay fast and removed keys give their space back.
+// Merges and flattens in the background, so that reads stay fast and removed keys leave the disk.
 class Compactor {
  public:
   explicit Compactor(NodeContext& node) : node_(node) {}
@@ -24,12 +24,14 @@ class Compactor {
  private:
   // Returns whether it should be followed by another at once.
   bool pass();
+  void pace_purges(int64_t took_ms);
 
   NodeContext& node_;
   std::atomic<bool> running_ = false;
   uint64_t seen_version_ = 0;
   unsigned failed_passes_ = 0;  // in a row
   int64_t retry_ms_ = INT64_MAX;
+  int64_t next_purge_ms_ = INT64_MIN;
   int64_t next_plan_ms_ = 0;              // so that planning takes at most a twentieth of a core
   Workers worker_{1, kJobNiceness + 10};  // as the updates, whose deltas it must keep up with
 };

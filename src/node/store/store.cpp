@@ -50,8 +50,8 @@ LayerFigures Store::Stored::as_layer() const {
   LayerFigures layer = figures;
   layer.key = key();
   layer.is_listed = !is_removed;
-  constexpr int64_t kWeekMs = 7 * int64_t{86'400'000};
-  if (written_unix_ms) layer.age_weeks = std::max<int64_t>(unix_ms() - *written_unix_ms, 0) / kWeekMs;
+  // A clock that was set back must not put a rewrite off.
+  if (written_unix_ms) layer.age_ms = std::abs(unix_ms() - *written_unix_ms);
   return layer;
 }
 
