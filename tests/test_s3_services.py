@@ -138,6 +138,28 @@ def test_claims_of_two_dead_exports_refuse_no_later_one(s3):
     assert server.objects["crawl/out/claimed/part-00000.txt"] == b"later\n"
 
 
+def test_an_export_that_died_with_a_chosen_claim_is_not_mixed_with_a_later_version(s3):
+    cluster, server = s3
+    target = "crawl/out/chosen/"
+
+    def refuse_the_id(request):
+        if request.command == "PUT" and "chosen/.prefixsort-export" in request.path:
+            return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+        return None
+
+    server.meddle = refuse_the_id
+    submit(cluster, "changing", keys=[b"first"])
+    assert cluster.run("export", "changing", f"s3://{target}", check=False).returncode == 1
+    assert any(data for name, data in server.objects.items() if ".chosen." in name and "/claims/" in name)
+    server.meddle = lambda request: None
+    submit(cluster, "changing", keys=[b"second"])
+    later = cluster.run("export", "changing", f"s3://{target}", check=False)
+    assert later.returncode == 1 and b"remove it, or export to another" in later.stderr
+    assert [name for name in server.objects if name.startswith(target)] == [target + ".prefixsort-export"]
+    cluster.run("export", "changing@1", f"s3://{target}")
+    assert server.objects[target + "part-00000.txt"] == b"first\n" and target + "_SUCCESS" in server.objects
+
+
 def test_of_two_exports_that_claim_a_target_at_once_exactly_one_appears(s3):
     cluster, server = s3
     both, waiting = threading.Barrier(2, timeout=30), [1, 2]

@@ -6,7 +6,7 @@ Found by a tester, a model. [An earlier fix](switched-link-mixes-copies.md) had 
 
 **Cause.** A reader with no walk of its own takes a file for its copy if that has not changed since the listing. Renaming a folder leaves its files' times alone.
 
-**Fix.** A rename sets the time of change of the folder and of the one around it, where an arrival sets only one. So a file is no copy if both have changed, for any folder on its way from the input root down.
+**Fix.** A rename sets the time of change of the folder and of the one around it, where an arrival sets only one. So a file is no copy if both have changed, for any folder on its way, [also above the input root](renamed-folder-above-root-mixes-copies.md).
 Arrivals in both look the same, and must not fail a job. So a machine that checks the list now keeps it with the times of its own copies, and needs no such guess.
 
 **Not chosen.** The tester proposed to drop the allowance on machines that saw the lister's times. That mends the case, but not a second node on the machine with the copy.

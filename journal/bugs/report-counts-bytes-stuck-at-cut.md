@@ -14,4 +14,4 @@ Found by a tester, a model, after [the fix for resets](report-counts-unsent-byte
 
 **Cost.** Other jobs' calls on such a connection are made again, as after a reset.
 
-**What is left.** Bytes stay counted if their link is cut within about a second of the count, or their paused receiver is later killed. That errs on the safe side of the bound.
+**What it left,** fresh cuts and paused receivers, [was fixed later](report-counts-bytes-of-fresh-cut.md).

@@ -37,8 +37,8 @@ void send_pieces(ClusterClient& client, const std::string& table, const Permitte
     request.mutable_piece()->set_request(takedown.request());
     request.mutable_piece()->set_number(takedown.pieces());
     request.mutable_piece()->set_bytes(bytes.substr(at, kPieceBytes));
+    request.mutable_piece()->set_job(job);
     if (at == 0) {
-      request.mutable_piece()->set_job(job);
       request.mutable_piece()->set_whole_bytes(bytes.size());
       request.mutable_piece()->set_listed_bytes(listed_bytes);
     }

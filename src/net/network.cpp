@@ -11,6 +11,7 @@
 #include "net/dialed_connection.h"
 #include "net/relays.h"
 #include "net/spare_lane.h"
+#include "net/unsent_bytes.h"
 
 namespace prefixsort {
 namespace {
@@ -18,6 +19,8 @@ namespace {
 constexpr auto kTick = std::chrono::milliseconds(200);
 constexpr const char* kShuttingDown = "this process is shutting down";
 constexpr int64_t kOverdueMs = 700;  // for an answer in the spare lane
+
+thread_local NetworkContext* context_of_thread = nullptr;
 
 }  // namespace
 
@@ -303,7 +306,8 @@ void Network::State::stop() {
 
 Network::Network(NetworkOptions options) : state_(std::make_unique<State>(std::move(options))) {
   state_->post([state = state_.get()] { state->tick(); });
-  state_->thread = std::thread([io = state_->context.io] {
+  state_->thread = std::thread([io = state_->context.io, context = &state_->context] {
+    context_of_thread = context;
     pthread_setname_np(pthread_self(), "network");
     io->run();
   });
@@ -361,6 +365,13 @@ void Network::drop_stuck_bytes(uint64_t job) {
   for (const auto& connection : std::vector(connections.begin(), connections.end())) {
     if (connection->has_stuck_bytes(job)) connection->close("its link is cut", Outage::kSilence);
   }
+}
+
+Traffic unsent_bytes(uint64_t job) {
+  invariant(context_of_thread != nullptr, "only the network's thread looks at its sockets");
+  Traffic unsent;
+  for (const auto& connection : context_of_thread->connections) connection->add_unsent(job, unsent);
+  return unsent;
 }
 
 NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }

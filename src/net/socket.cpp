@@ -125,7 +125,7 @@ PathState path_state(Socket& socket) {
   socklen_t size = sizeof info;
   getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return {std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv), info.tcpi_rtt / 1000,
-          info.tcpi_retransmits, info.tcpi_probes};
+          info.tcpi_retransmits, info.tcpi_probes, info.tcpi_unacked == 0 ? info.tcpi_last_data_sent : 0};
 }
 
 }  // namespace prefixsort

@@ -52,6 +52,7 @@ struct PathState {
   int64_t round_trip_ms = 0;
   unsigned resends = 0;     // of one segment, so far in vain
   unsigned keepalives = 0;  // unanswered
+  int64_t idle_ms = 0;      // since this end sent data, if all of that has arrived
 };
 PathState path_state(Socket& socket);
 

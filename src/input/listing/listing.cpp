@@ -52,7 +52,7 @@ std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint3
 // Whether the path may have led to another file at that time: a link on the way is newer, or a folder may
 // have been renamed. That sets the time of change of the folder and of the one around it, and an arrival only
 // one.
-bool may_be_switched(const Path& path, const Roots& roots, uint64_t since_ns, int links_left = MAXSYMLINKS) {
+bool may_be_switched(const Path& path, uint64_t since_ns, int links_left = MAXSYMLINKS) {
   const DiskCall call(Storage::kInput);
   const auto is_newer = [&](const struct stat& status) {
     return listed_file("", status).changed_ns > since_ns;
@@ -62,14 +62,13 @@ bool may_be_switched(const Path& path, const Roots& roots, uint64_t since_ns, in
     place /= step;
     struct stat status{};
     if (!ask_status(AT_FDCWD, place.c_str(), AT_SYMLINK_NOFOLLOW, status)) return true;
-    if (struct stat outer{}; S_ISDIR(status.st_mode) && is_newer(status) && roots.contains(place) &&
+    if (struct stat outer{}; S_ISDIR(status.st_mode) && is_newer(status) && place.has_relative_path() &&
                              (!ask_status(AT_FDCWD, (place / "..").c_str(), 0, outer) || is_newer(outer)))
       return true;
     if (!S_ISLNK(status.st_mode)) continue;
     std::error_code error;
     const Path target = place.parent_path() / std::filesystem::read_symlink(place, error);
-    if (error || links_left == 0 || is_newer(status) ||
-        may_be_switched(target, roots, since_ns, links_left - 1))
+    if (error || links_left == 0 || is_newer(status) || may_be_switched(target, since_ns, links_left - 1))
       return true;
   }
   return false;
@@ -134,7 +133,7 @@ struct Listing::State {
   FileState listed_state(const ListedFile& file, const std::optional<FileState>& now) const {
     // A path that was switched leads to an old file too, and perhaps to one of the same size and time.
     const bool may_be_copy = now && now->changed_ns <= copied_by_ns && now->changed_ns != file.changed_ns &&
-                             !may_be_switched(file.path, roots, copied_by_ns);
+                             !may_be_switched(file.path, copied_by_ns);
     return {file.bytes, file.modified_ns, may_be_copy ? now->changed_ns : file.changed_ns, seen_us};
   }
 

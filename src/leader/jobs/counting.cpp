@@ -103,7 +103,7 @@ void merge_counts(pb::Report& report, const Round& round) {
   }
   for (const pb::Counts& counts : round.answers) {
     merge_life(lives[peer_of(counts.own())], counts.own());
-    lives[peer_of(counts.own())].set_lost(false);
+    lives[peer_of(counts.own())].set_lost(counts.own().lost());
     for (const pb::NodeCounts& earlier : counts.earlier()) {
       const bool known = lives.contains(peer_of(earlier));
       merge_life(lives[peer_of(earlier)], earlier);

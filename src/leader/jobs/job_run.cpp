@@ -304,7 +304,7 @@ void JobRun::name_crashed() {
 }
 
 // The verdict's own bytes can only be counted after it. Work that it has cut short goes on sending for a
-// moment, so the nodes are asked until their counts stand still.
+// moment, so the nodes are asked until their counts stand still, and no socket holds more.
 void JobRun::count_finally(int64_t now_ms) {
   if (now_ms < next_count_ms_ || (counted_ && doubts_an_absence())) return;
   next_count_ms_ = INT64_MAX;
@@ -317,7 +317,9 @@ void JobRun::count_finally(int64_t now_ms) {
                    const bool cut_short = record_.state() != pb::JOB_COMMITTED;
                    // In a job that commits, that is work which lost to a repeat of it.
                    const bool had_losers = report_.races() > 0 || job_.disturbed;
+                   const auto has_unsent = [](const pb::Counts& counts) { return counts.own().lost(); };
                    const bool moving =
+                       std::ranges::any_of(round.answers, has_unsent) ||
                        ((cut_short || had_losers) && exchanged_bytes(report_) != before_bytes) ||
                        (cut_short && std::ranges::any_of(round.answers, &pb::Counts::busy));
                    const bool repeats = moving || (misses_a_node(context_, round) && recounts_left_-- > 0);

@@ -52,10 +52,13 @@ Records::Change drop_pieces(const Records& records, uint64_t request) {
   return change;
 }
 
-void write(Records& records, const pb::Takedown& takedown) {
+// A restore's takedowns are input that it stores. Others belong to no job.
+Charge charge_for(uint64_t restore) { return restore == 0 ? Charge() : Charge{restore, Counter::kLoad}; }
+
+void write(Records& records, const pb::Takedown& takedown, Charge charge = {}) {
   Records::Change change =
       takedown.pieces() == 0 ? drop_pieces(records, takedown.request()) : Records::Change();
-  records.write(change.put("takedown", takedown.request(), takedown), {});
+  records.write(change.put("takedown", takedown.request(), takedown), charge);
 }
 
 // Runs a step of adding a takedown, unless it has been added. A refusal leaves nothing behind.
@@ -82,7 +85,8 @@ void add_piece(LeaderContext& context, const std::string& table, const pb::Taked
                        context.host.cluster->memory_bytes);
   }
   context.memory.check(piece.bytes().size());
-  context.records.write(Records::Change().put(kind, piece.number(), piece).expect(piece.whole_bytes()), {});
+  context.records.write(Records::Change().put(kind, piece.number(), piece).expect(piece.whole_bytes()),
+                        charge_for(piece.job()));
 }
 
 void add(LeaderContext& context, const std::string& table, pb::Takedown takedown) {
@@ -111,7 +115,7 @@ void stage(LeaderContext& context, const std::string& table, pb::Takedown takedo
   takedown.set_table(table);
   if (!takedown.reaches().empty()) takedown.set_was_of_view(true);
   takedown.clear_reaches();
-  write(context.records, takedown);
+  write(context.records, takedown, charge_for(takedown.staged_for()));
 }
 
 bool is_open(const Records& records, uint64_t job) {

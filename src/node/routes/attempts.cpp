@@ -2,11 +2,23 @@
 
 #include <numeric>
 
+#include "net/unsent_bytes.h"
 #include "node/node.h"
 #include "node/owner/base_keys.h"
 #include "node/owner/owning.h"
 
 namespace prefixsort {
+namespace {
+
+// No later count lowers a report, so this one has only what has left, and says if more may follow.
+void leave_out(const Traffic& unsent, pb::NodeCounts& own) {
+  const auto less = [](uint64_t count, uint64_t bytes) { return count - std::min(count, bytes); };
+  std::ranges::transform(own.sent(), unsent.sent, own.mutable_sent()->begin(), less);
+  own.set_repeated_bytes(less(own.repeated_bytes(), unsent.repeated));
+  own.set_lost(unsent != Traffic());
+}
+
+}  // namespace
 
 // Updates with only keys to add all start at once, and should ask each origin in one call.
 void Node::start_attempt(const Call& call, const std::shared_ptr<const pb::Request>& request) {
@@ -70,8 +82,9 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
       answer(call, [&] {
         const pb::GetCounts& get = request->get_counts();
         if (get.job_over()) end_job(get.job(), get.committed());
-        context_.network.drop_stuck_bytes(get.job());
+        if (get.job_over()) context_.network.drop_stuck_bytes(get.job());
         pb::Counts counts = context_.accounts.counts(get);
+        leave_out(unsent_bytes(get.job()), *counts.mutable_own());
         context_.accounts.forget_old([&](uint64_t old) { return context_.store.has_any(old); });
         counts.set_inventory_version(context_.store.version());
         counts.set_busy(context_.tasks.runs(get.job()));

@@ -12,20 +12,21 @@ from cases.rig.inputs import url_text, write
 from cases.rig.local import LocalCluster
 
 
-def show(control):
+def show(control, root=""):
+    inner = "in/" if root else ""
     data = Path(ROOT, "data")
     for day, (folder, release) in enumerate([("current", "mon"), ("next", "tue")]):
         for shard in range(6):
-            path = write(data / folder / str(shard), [url_text(f"{release}{shard}", 1000)])
+            path = write(data / folder / f"{inner}{shard}", [url_text(f"{release}{shard}", 1000)])
             os.utime(path, (1, 1 + day * control))
-    c = LocalCluster(6, inputs=[data], options=["--machines", 3])
+    c = LocalCluster(6, inputs=[data / root], options=["--machines", 3])
     machines, leader = {node["name"]: node["machine"] for node in c.config()["nodes"]}, c.leader()
     shell("cp -a data copy")
     other = next(machine for machine in machines.values() if machine != machines[leader])
     for name in [one for one in machines if machines[one] == other]:
         c.restart_gently(name, [(Path(ROOT, "copy"), data)])
     c.pause(reader := next(one for one in machines if one != leader and machines[one] == machines[leader]))
-    order = json.dumps({"table": "t", "shared": f"{data}/current/*"})
+    order = json.dumps({"table": "t", "shared": f"{data}/current/{inner}*"})
     job = json.loads(c.request(int(leader[1:]), "POST", "/v1/jobs", order)[1])["job"]
     time.sleep(2)
     for place in "data", "copy":
