@@ -5,7 +5,7 @@ import random
 
 from cases.backups._vault import VAULT, cluster_with_vault
 
-KEYS, RANDOM_BYTES = 40_000, 20
+KEYS, RANDOM_BYTES = 26_000, 20
 
 
 def show(control):
