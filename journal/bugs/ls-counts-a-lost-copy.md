@@ -1,14 +1,17 @@
-# `ls` counts a copy that has just been lost
+# `ls` counted a copy that had just been lost
 
-Known from the design. **It is open.**
+Known from the design.
 
 **How it showed.** A machine was stopped without a word and its folder deleted. `ls`, run at once, named it as a holder.
 
-**Cause.** The leader gives a silent node up after 4 s.
+**Cause.** The leader gives a silent node up after 4 s, and `ls` printed its view.
 
-**Why no fix is possible.** Take two runs that are alike but for one machine: in one it is destroyed, and in the other its messages are a second late. Until a message comes, no other process can tell them apart. So `ls` must either
-count the copy in the first run, or call a sound one lost in the second, or wait as long as the leader does. And a copy can be lost while any answer is on its way. `verify` is the command that asks every holder, and waits.
+**A wrong guess.** It was first argued that no fix is possible, since a destroyed machine looks like a late one. Another model found that the argument itself named a way out, which is to wait.
 
-**The gap in that proof.** Another model found that it names a way out, to wait, and no promise that forbids it. The copy is lost before `ls` starts, so a holder that is asked then does not answer. The manual allows today's answer, but `ls` could wait for a fresh word from each holder, or show a silent one as unconfirmed.
+**Fix.** `ls` and `versions` first call every node that is up (`call_the_roll`). For one that does not answer, they wait until the leader has had a heartbeat from it or has given it up. If it does neither, as while a job needs that node's own files, they name the node after 24 s and go on.
 
-**Test.** The case `ls-counts-a-lost-copy`, which is expected to fail. It misses if the leader notices first.
+To show a silent holder as lost after a short wait was rejected: on a busy machine it would call sound tables at risk. Metrics and the lists over HTTP are polled, and still give the leader's view at once.
+
+**Test.** The case `ls-counts-a-lost-copy`.
+
+**Cost.** A connection to each node for each `ls`, and a wait of about 4 s just after a machine stops. Not timed, nor tried among hundreds of machines.

@@ -3,6 +3,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
+#include "client/status.h"
 #include "client/tables.h"
 #include "client/versions.h"
 
@@ -58,7 +59,14 @@ std::string format_parts(const Json& table) {
   return format_columns(">>><<<", rows);
 }
 
+void await_true_counts(ClusterClient& client) {
+  for (const NodeId node : call_the_roll(client))
+    tell("{} does not answer, but the leader still waits for it and counts its copies.",
+         client.node_name(node));
+}
+
 void list(ClusterClient& client, const LsOptions& options) {
+  await_true_counts(client);
   if (!options.table) {
     const Json json = tables_json(list_tables(client));
     write_to_output(options.json ? to_text(json) : format_tables(json));
@@ -90,6 +98,7 @@ void define_versions(CLI::App& program) {
   command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
   command.add_flag("--json", options->json, "Print JSON");
   run_with_client(command, [options](ClusterClient& client) {
+    await_true_counts(client);
     const Json json = versions_json(list_versions(client, options->table.value_or("")));
     write_to_output(options->json ? to_text(json) : format_versions(json));
   });

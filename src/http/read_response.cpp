@@ -31,6 +31,29 @@ struct MustWait : std::exception {
   ReadStep step;
 };
 
+// Tells whether two bodies are the same, however they were cut into pieces.
+class BodyHash final : public ReadResponse {
+ public:
+  void start(const pb::TableSummary& /*version*/, ResponseHead /*head*/) override {}
+  void write(std::string_view bytes) override {
+    constexpr uint64_t kFnvPrime = 0x100000001b3;
+    for (const char byte : bytes) hash_ = (hash_ ^ static_cast<uint8_t>(byte)) * kFnvPrime;
+  }
+  void count_read(uint64_t bytes) override {
+    read_bytes_ += bytes;
+    if (read_bytes_ > 2 * kMostLookupBytes) fail(Fault::kFailed, "the answer has grown; read it again");
+  }
+  uint64_t hash() const { return hash_; }
+
+ private:
+  void watch(ReadStep step) override {
+    if (step != ReadStep::kGoOn) fail(Fault::kUnreachable, "some of the keys cannot be read just now");
+  }
+
+  uint64_t hash_ = 1;
+  uint64_t read_bytes_ = 0;
+};
+
 // Gathers the body into pieces.
 class PieceWriter : public ReadResponse {
  public:
@@ -38,6 +61,7 @@ class PieceWriter : public ReadResponse {
 
   void start(const pb::TableSummary& version, ResponseHead head) final {
     head_ = std::move(head);
+    *opened_.mutable_summary() = version;
     head_.fields["Prefixsort-Job"] = job_name(version.job());
     head_.fields["ETag"] = entity_tag(version);
     if (!is_not_modified(connection_.request(), version)) return;
@@ -61,6 +85,8 @@ class PieceWriter : public ReadResponse {
  protected:
   virtual void take(std::string_view piece) = 0;
   HttpConnection& connection() const { return connection_; }
+  const pb::TableView& opened() const { return opened_; }  // has only the summary
+  std::string_view rest() const { return rest_; }
 
   // True every so often. A lost client is otherwise noticed only by writing, which a scan may not do for
   // hours.
@@ -101,6 +127,7 @@ class PieceWriter : public ReadResponse {
   int64_t next_look_ms_ = steady_ms() + kLookEveryMs;
   int64_t sent_ms_ = steady_ms();
   ResponseHead head_;
+  pb::TableView opened_;
   std::string rest_;
 };
 
@@ -130,7 +157,8 @@ class BulkResponse final : public PieceWriter {
 // All but its last piece waits on the disk, so that a connection holds little memory.
 class LookupResponse final : public PieceWriter {
  public:
-  explicit LookupResponse(const ApiCall& call) : PieceWriter(call.connection), gateway_(call.gateway) {}
+  explicit LookupResponse(const ApiCall& call)
+      : PieceWriter(call.connection), gateway_(call.gateway), client_(call.client) {}
 
   void count_read(uint64_t bytes) override {
     read_bytes_ += bytes;
@@ -158,13 +186,35 @@ class LookupResponse final : public PieceWriter {
     gateway_.lookups().add((std::chrono::steady_clock::now() - started) / std::chrono::microseconds(1));
 
     Gateway::Slot stay;
-    if (spool_.bytes() > 0) stay = kind == ReadKind::kDownload ? gateway_.take_transfer_place() : take_stay();
-    spool_.read([this](std::string_view piece) { send(piece); });
+    if (spool_.bytes() > 0) {
+      stay = kind == ReadKind::kDownload ? gateway_.take_transfer_place() : take_stay();
+      send_spool(read);
+    }
     send_rest();
     return true;
   }
 
  private:
+  // A slow client may take long enough for a takedown to come. The spool no longer has the keys as they are
+  // stored, so the answer is then made again, and must be the same.
+  void send_spool(const std::function<void(ReadResponse&)>& read) {
+    TakedownWatch takedowns(client_, opened(), {}, [this] { look_up_from_work(); });
+    std::shared_ptr<const TakenDown> checked;
+    spool_.read([&](std::string_view piece) {
+      send(piece);
+      const std::shared_ptr<const TakenDown> hidden = takedowns.changed();
+      if (std::exchange(checked, hidden) == hidden || hidden->keys.empty()) return;
+      BodyHash sent;
+      spool_.read([&](std::string_view one) { sent.write(one); });
+      sent.write(rest());
+      BodyHash due;
+      const Gateway::Slot turn = gateway_.take_lookup_turn();
+      read(due);
+      if (due.hash() != sent.hash())
+        fail(Fault::kFailed, "the takedowns of {} changed during this read; read it again", takedowns.name());
+    });
+  }
+
   // Slow clients may have all the long ones, which a quick client does not need.
   Gateway::Slot take_stay() {
     try {
@@ -190,6 +240,7 @@ class LookupResponse final : public PieceWriter {
   }
 
   Gateway& gateway_;
+  ClusterClient& client_;
   std::optional<uint64_t> cpu_ms_;
   AnswerSpool spool_{gateway_.scratch()};
   uint64_t read_bytes_ = 0;
