@@ -12,4 +12,8 @@ The length of the wait is a choice, and no part of this proof. The leader shows 
 
 **The gap in that proof.** Another model found that it shows a need to wait for a lease, of 2 s, while the case fails only beyond 4 s. The other 8 s come from the leader's choice to go on showing the old state, and no promise forbids its reads to wait instead. The fix left to try is to shorten that time, and to measure what it costs reads when one machine of three stops.
 
+**Why it was not shortened.** A third model read the code for that, and built nothing. The 8 s also outlast a keeper's watch of 4 s, which a write waits for if only a bare majority has it. Keepers that vouched sooner would show a write that one snapshot could still undo. So the constant alone cannot go below what the case allows.
+
+A fix would need two more rules. Keepers would vouch early only for a write that is known widely. And the leader would renew its right to show the old state with each call to a quorum, which a keeper that has vouched must refuse, even after a restart or a change of keepers. A mistake in either gives stale reads, where this bug only makes them wait.
+
 **Test.** The case `unsettled-write-holds-reads`, marked, and an expected failure in `read_lease_test.cpp`.
