@@ -30,8 +30,11 @@ void JobQueue::hear_loader(uint64_t job, const Call& call) {
 void JobQueue::watch_loader(uint64_t load, int64_t now_ms) {
   Loader& loader = loaders_.try_emplace(load, Loader{{{}, now_ms}, true}).first->second;
   if (!loader.is_inherited) loader.contact.look(now_ms);
+  // A firewall may reject it on this machine alone. If it is dead, that other machine will see it go.
+  if (loader.seen_connected) loader.contact.has_hung_up = false;
   // Only the keepers probe a connection that stays silent.
-  const bool is_unknown = loader.is_inherited || (!loader.has_hung_up() && !tables_.pinned(load));
+  const bool is_in_doubt = loader.contact.has_hung_up || loader.seen_connected || !tables_.pinned(load);
+  const bool is_unknown = loader.is_inherited || (is_in_doubt && !loader.seen_hung_up);
   if (is_unknown && now_ms >= loader.next_inquiry_ms) {
     loader.next_inquiry_ms = now_ms + heartbeat_ms(1);
     inquire_after(load);
@@ -44,14 +47,23 @@ void JobQueue::watch_loader(uint64_t load, int64_t now_ms) {
 void JobQueue::inquire_after(uint64_t load) {
   pb::Request request;
   request.set_find_loader(load);
+  const int64_t heard_ms = loaders_.at(load).contact.heard_ms;
   for (const NodeId keeper : context_.host.cluster->keepers) {
     if (!context_.world.up(keeper)) continue;
     context_.registry.calls().call(keeper, request, {}, kPinRenewalMs, [=, this](const Reply& reply) {
       const auto found = loaders_.find(load);
       if (reply.error || found == loaders_.end()) return;
       const pb::LoaderSighting::State state = parse<pb::LoaderSighting>(reply.body).state();
-      found->second.seen_connected |= state == pb::LoaderSighting::CONNECTED;
-      found->second.seen_hung_up |= state == pb::LoaderSighting::HUNG_UP;
+      Loader& loader = found->second;
+      // An answer from before the client was last heard says nothing.
+      if (loader.contact.heard_ms != heard_ms) return;
+      const World& world = context_.world;
+      if (!loader.is_inherited && world.machine(keeper) == world.machine(context_.host.self)) {
+        loader.contact.has_hung_up |= state == pb::LoaderSighting::HUNG_UP;
+      } else {
+        loader.seen_connected |= state == pb::LoaderSighting::CONNECTED;
+        loader.seen_hung_up |= state == pb::LoaderSighting::HUNG_UP;
+      }
     });
   }
 }
