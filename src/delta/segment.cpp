@@ -179,6 +179,9 @@ void flatten(const Segment& segment, std::shared_ptr<const KeyModel> model, std:
   pb::SegmentMetadata metadata = segment.metadata();
   if (totals != to_totals(metadata.kept())) fail(Fault::kCorrupt, "a delta and its parents do not add up");
   copy_parts(segment.top(), whole);
+  // Its job may not have been tallied yet, which must not take the parent's keys for new ones.
+  metadata.mutable_change()->set_base_keys(totals.keys -
+                                           std::min(totals.keys, metadata.change().added_keys()));
   metadata.clear_parent();
   metadata.clear_parent_digest();
   finish_segment(whole, metadata);
