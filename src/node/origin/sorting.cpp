@@ -350,8 +350,10 @@ bool fits_beside(const Limits& limits, const pb::SortSplits& command) {
 }
 
 bool is_small_sort(const Limits& limits, const pb::SortSplits& command) {
+  // Little input touches little of what a sort maps: its buffers, and a reference for each byte at worst.
+  const uint64_t least_bytes = std::min(kLeastSortBytes, (2 << 20) + (17 * command.expected_bytes()));
   return command.has_chunks() && command.later_night() && !command.has_removals() &&
-         limits.beside_sort_bytes >= std::max(kLeastSortBytes, 4 * command.expected_bytes());
+         limits.beside_sort_bytes >= std::max(least_bytes, 4 * command.expected_bytes());
 }
 
 void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
