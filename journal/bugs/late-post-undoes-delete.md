@@ -14,8 +14,7 @@ The same happened with a post that waited in a paused leader's memory. And a `/d
 
 To refuse every post whose ticket is older than a removal would be simpler, but steady deletes would starve the posts that wait for a group.
 
-A request whose client's hang-up has not reached the node, as behind a cut link, looks like one whose client still waits, and is carried out. So is one by HTTP/1.0, where a client that has only stopped sending looks the same and cannot be probed.
-Such a request was never answered, and so may take effect at any time. `/v1/tables/NAME/append` with a request id has no such gap.
+That left [clients that are cut off or speak HTTP/1.0](late-plain-post-undoes-delete.md), and [retries with other lines](regrouped-retry-lets-post-undo-delete.md). `/v1/tables/NAME/append` with a request id has no such gap.
 
 **Test.** The cases `late-post-undoes-delete`, `paused-leaders-post-undoes-delete` and `late-delete-undoes-post`, and `append_log_test.cpp`.
 

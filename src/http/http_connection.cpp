@@ -1,9 +1,11 @@
 #include "http/http_connection.h"
 
 #include <fmt/chrono.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <boost/beast/core/flat_buffer.hpp>
@@ -28,6 +30,7 @@ constexpr size_t kMaxFieldsBytes = kMaxHeadBytes + (32 << 10);
 constexpr size_t kBodyPieceBytes = 64 << 10;
 constexpr int64_t kHeadLimitMs = 10'000;
 constexpr int64_t kStallLimitMs = 60'000;
+constexpr std::string_view kResponseStart = "HTTP/1.1 ";
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 [[noreturn]] void refuse_head() {
@@ -107,7 +110,23 @@ struct HttpConnection::State {
       body_bytes ? add("Content-Length", std::to_string(*body_bytes)) : add("Transfer-Encoding", "chunked");
     }
     text += "\r\n";
-    return text;
+    return text.erase(0, std::exchange(early_bytes, 0));
+  }
+
+  // Draws a reset from a client that has gone. HTTP/1.0 has no interim answer, so it gets a byte of the last.
+  void probe() {
+    if (request.version >= 11) return write(kContinue);
+    if (early_bytes < kResponseStart.size()) write(kResponseStart.substr(early_bytes++, 1));
+  }
+
+  bool has_stopped_sending() const {
+    pollfd closed{descriptor, POLLRDHUP, 0};
+    return ::poll(&closed, 1, 0) > 0;
+  }
+
+  bool is_reset_within(int patience_ms) const {
+    pollfd reset{descriptor, 0, 0};
+    return ::poll(&reset, 1, patience_ms) > 0;
   }
 
   int descriptor;
@@ -124,6 +143,7 @@ struct HttpConnection::State {
   bool ending = false;
   bool responded = false;
   bool probed = false;
+  size_t early_bytes = 0;  // of the response, which were sent as probes
   bool streaming = false;
 };
 
@@ -138,6 +158,7 @@ const RequestHead& HttpConnection::read_head() {
   State& state = *state_;
   state.began_ms = state.quiet_since_ms;
   state.responded = false;
+  state.probed = false;
   state.request = {};
   state.is_allowed = nullptr;
   state.check = nullptr;
@@ -243,17 +264,34 @@ void HttpConnection::end_stream() {
 
 void HttpConnection::end_after_response() { state_->ending = true; }
 
-bool HttpConnection::has_client_left(int patience_ms) {
+bool HttpConnection::has_client_left() {
   State& state = *state_;
-  pollfd closed{state.descriptor, POLLRDHUP, 0};
-  if (::poll(&closed, 1, 0) <= 0) return false;
-  if (closed.revents != POLLRDHUP || state.responded) return true;
-  // HTTP/1.0 has no interim answers. A change may take effect anyway, so it gets the benefit of the doubt.
+  if (!state.has_stopped_sending()) return false;
+  if (state.responded || state.is_reset_within(0)) return true;
+  // A change may take effect anyway, so it gets the benefit of the doubt, and its answer in one piece.
   if (state.request.version < 11) return state.request.is_read();
-  // It may only have stopped sending. If it has gone, this draws a reset.
-  if (!std::exchange(state.probed, true)) state.write(kContinue);
-  pollfd reset{state.descriptor, 0, 0};
-  return ::poll(&reset, 1, patience_ms) > 0;
+  if (!std::exchange(state.probed, true)) state.probe();
+  return state.is_reset_within(0);
+}
+
+bool HttpConnection::is_client_there() {
+  constexpr int64_t kFreshMs = 1'000;
+  constexpr int kRoundTripMs = 500;
+  constexpr int64_t kMostSilenceMs = 3'000;
+  constexpr int kLookEveryMs = 5;
+  State& state = *state_;
+  const bool has_stopped = state.has_stopped_sending();
+  if (!has_stopped && steady_ms() - last_received_ms(state.descriptor) < kFreshMs) return true;
+  state.probe();
+  // A relay may acknowledge the probe before it learns of the reset.
+  if (has_stopped && state.is_reset_within(kRoundTripMs)) return false;
+  for (const int64_t end_ms = steady_ms() + kMostSilenceMs;;) {
+    const bool is_late = steady_ms() > end_ms;
+    int unacknowledged_bytes = 0;
+    ::ioctl(state.descriptor, SIOCOUTQ, &unacknowledged_bytes);
+    if (state.is_reset_within(unacknowledged_bytes == 0 ? 0 : kLookEveryMs)) return false;
+    if (unacknowledged_bytes == 0 || is_late) return unacknowledged_bytes == 0;
+  }
 }
 
 bool HttpConnection::has_responded() const { return state_->responded; }

@@ -51,8 +51,11 @@ class HttpConnection {
   // The next response will say that it is the last.
   void end_after_response();
   // Call it repeatedly. In mid-response, or in a read by HTTP/1.0, one that has only stopped sending looks
-  // the same. With some patience, one call is enough to tell the two apart.
-  bool has_client_left(int patience_ms = 0);
+  // the same.
+  bool has_client_left();
+  // The stricter test, before a response: unless the request has only just come, the client's machine must
+  // show that the connection is still open. That may take seconds.
+  bool is_client_there();
   bool has_responded() const;
   // Whether another request may follow. If not, call `close`.
   bool is_reusable() const;

@@ -52,8 +52,7 @@ std::function<void()> ApiCall::watch_client() const {
 }
 
 void ApiCall::check_is_awaited() const {
-  constexpr int kRoundTripMs = 500;
-  if (connection.has_client_left(kRoundTripMs)) throw ClientGone("it has hung up");
+  if (!connection.is_client_there()) throw ClientGone("it has hung up, or is cut off");
 }
 
 uint64_t ApiCall::await_leader() const {

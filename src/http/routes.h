@@ -23,7 +23,8 @@ struct ApiCall {
   uint64_t await_leader() const;
   // For a long wait: the result throws once the client has left.
   std::function<void()> watch_client() const;
-  // Throws ClientGone if the client has hung up, and may since have sent the request again and then others.
+  // Throws ClientGone if the client may have hung up, and may since have sent the request again and then
+  // others.
   void check_is_awaited() const;
   std::string read_text(uint64_t max_bytes) const;
   // For a change that takes no body. One that was ignored might have held a guard.
