@@ -588,7 +588,7 @@ components:
       type: object
       required: [current, keep, versions]
       properties:
-        current: {type: integer}
+        current: {type: integer, description: 0 if the table was removed just after a rollback}
         keep: {type: integer}
         versions:
           type: array

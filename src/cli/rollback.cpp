@@ -22,8 +22,10 @@ void define_rollback(CLI::App& program) {
   command.add_flag("--discard-appended", options->discard_appended,
                    "Even if that version lacks appended lines");
   run_with_client(command, [options](ClusterClient& client) {
-    tell("{} is now at version {}", options->table,
-         roll_back(client, options->table, options->version, options->discard_appended).current());
+    const uint64_t current =
+        roll_back(client, options->table, options->version, options->discard_appended).current();
+    if (current == 0) return tell("{} was rolled back, and has been removed since", options->table);
+    tell("{} is now at version {}", options->table, current);
   });
 }
 

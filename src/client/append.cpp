@@ -31,7 +31,7 @@ class Posting {
 
   uint64_t look_up() {
     const uint64_t version = post_.look_up(asking());
-    if (!std::exchange(has_looked_, true)) request_.check_first();
+    if (version == 0) request_.check_first();
     return version;
   }
 
@@ -65,6 +65,7 @@ class Posting {
       unanswered_ = 0;
       fail_load(client_, upload.job(), error);
       const uint64_t version = look_up();
+      if (version == 0 && error.fault() == Fault::kConflict) fail(Fault::kFailed, "{}", error.what());
       if (version == 0) throw;
       return version;
     }
@@ -101,7 +102,8 @@ class Posting {
     options.unanswered = &unanswered_;
     return client_.ask<pb::AppendReply>(call, options);
   } catch (const Error& error) {
-    if (error.fault() != Fault::kUnreachable || is_late()) throw;
+    if (error.fault() == Fault::kConflict && is_late()) fail(Fault::kFailed, "{}", error.what());
+    if ((error.fault() != Fault::kUnreachable && error.fault() != Fault::kConflict) || is_late()) throw;
     return std::nullopt;
   }
 
@@ -141,7 +143,6 @@ class Posting {
   OpenPost& post_;
   int64_t end_ms_ = steady_ms() + request_.patience_ms;
   int unanswered_ = 0;
-  bool has_looked_ = false;
 };
 
 Appended compare_repeat(ClusterClient& client, const AppendRequest& request, OpenPost& post,

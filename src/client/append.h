@@ -17,7 +17,7 @@ struct AppendRequest {
   int64_t patience_ms = 0;              // counted from when its lines have been read
   bool waits_for_room = false;          // if too many posts are waiting. Otherwise that throws
   std::function<void()> check = [] {};  // is called while it waits, and may throw to stop
-  // Is called once the post has a ticket, and may throw to stop it.
+  // Is called whenever the post has a new ticket, before it is sent, and may throw to stop it.
   std::function<void()> check_first = [] {};
   std::function<void()> stored = [] {};  // is called once a large post holds no memory any more
 };

@@ -95,9 +95,9 @@ pb::JobView cancel_job(ClusterClient& client, uint64_t job) {
   return client.ask<pb::JobView>(request);
 }
 
-pb::JobList list_jobs(ClusterClient& client) {
+pb::JobList list_jobs(ClusterClient& client, const std::string& open_on) {
   pb::Request request;
-  request.mutable_list_jobs();
+  request.mutable_list_jobs()->set_open_on(open_on);
   return client.ask<pb::JobList>(request);
 }
 

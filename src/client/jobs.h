@@ -28,7 +28,8 @@ uint64_t submit_job(ClusterClient& client, const pb::JobSpec& spec);
 pb::JobView fetch_job(ClusterClient& client, uint64_t job, uint32_t wait_ms = 0);
 pb::JobView fetch_report(ClusterClient& client, uint64_t job);
 pb::JobView cancel_job(ClusterClient& client, uint64_t job);
-pb::JobList list_jobs(ClusterClient& client);
+// With a table, the list may have only its open jobs.
+pb::JobList list_jobs(ClusterClient& client, const std::string& open_on = {});
 
 struct WaitOptions {
   bool until_mirrored = false;

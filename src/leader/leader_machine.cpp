@@ -195,7 +195,7 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
     case pb::Request::kCancelJob:
       return hand_over([&] { jobs_.cancel(request.cancel_job(), call); });
     case pb::Request::kListJobs:
-      return answer([&] { return jobs_.list(); });
+      return answer([&] { return jobs_.list(request.list_jobs()); });
     case pb::Request::kPin:
       jobs_.hear_loader(request.pin(), call);
       return answer([&] { pin(request.pin()); });
@@ -235,7 +235,10 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
       return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
     case pb::Request::kRollback:
       return answer([&] {
+        context_.appends.note_removal(request.rollback().name());
         roll_back_once(context_.records, request.rollback());
+        // A repeat may find the table removed, and a refusal would say that nothing was done.
+        if (!context_.records.tables().contains(request.rollback().name())) return pb::VersionList();
         return list_versions(context_, tables_, request.rollback().name());
       });
     case pb::Request::kTakedown:
@@ -245,6 +248,7 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
     case pb::Request::kReadHidden:
       return answer([&] { return context_.hidden.read(request.read_hidden(), context_.host.steady_ms()); });
     case pb::Request::kRemove:
+      context_.appends.note_removal(request.remove().name());
       return answer([&] { remove_once(context_.records, request.remove()); });
     case pb::Request::kListOutputRoots:
       return answer([&] { return list_output_roots(context_.records); });

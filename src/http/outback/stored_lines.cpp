@@ -42,7 +42,7 @@ size_t visit_run(const ApiCall& call, Starts starts, const auto& visit) {
 // The table's open jobs, up to this one. Appends are left out unless it is among them.
 Ids jobs_ahead(const ApiCall& call, std::optional<uint64_t> job) {
   Ids ahead;
-  const pb::JobList list = list_jobs(call.client);
+  const pb::JobList list = list_jobs(call.client, call.names[0]);
   for (const pb::JobView& view : list.jobs()) {
     const pb::JobRecord& record = view.record();
     if (record.id() == job) break;

@@ -29,6 +29,7 @@ void note_fate(const Records& records, const pb::AppendRecord& posts, pb::PostSt
 AppendLog::AppendLog(LeaderEnv& host, Records& records) : host_(host), records_(records) {
   if (const Ids numbers = records.jobs_with(kKind); !numbers.empty()) first_ = std::ranges::min(numbers);
   catch_up();
+  for (auto& [table, tickets] : tables_) tickets.least = tickets.after_append;  // removals are not recorded
   const auto dropped = records.get<pb::AppendRecord>(kDroppedKind, 0);
   if (dropped) dropped_ms_ = dropped->committed_ms();
   zero_ms_ = host.steady_ms() - std::max(stored_ms_, dropped ? dropped->latest_until_ms() : 0);
@@ -42,6 +43,7 @@ void AppendLog::catch_up() {
   for (uint64_t number = first_ + committed_ms_.size(); records_.has(kKind, number); ++number) {
     const pb::AppendRecord latest = record(number);
     for (const uint64_t id : latest.ids()) numbers_[id] = number;
+    if (!latest.ids().empty()) tables_[latest.table()].after_append = number + 1;
     committed_ms_.push_back(latest.committed_ms());
     stored_ms_ = std::max(latest.committed_ms(), latest.latest_until_ms());
   }
@@ -113,6 +115,22 @@ void AppendLog::check(const pb::Posts& posts) {
   if (std::ranges::any_of(found.states(), &pb::PostStates::State::ByteSizeLong)) refuse_repeat();
 }
 
+void AppendLog::check_order(const std::string& table, const pb::Posts& posts) const {
+  const auto found = tables_.find(table);
+  if (found == tables_.end()) return;
+  for (const pb::Post& post : posts.posts()) {
+    if (post.is_idempotent() && post.ticket() < found->second.least)
+      fail(Fault::kConflict, "nothing was appended: later changes of table {} came first; send it again",
+           table);
+  }
+}
+
+void AppendLog::note_removal(const std::string& table) {
+  catch_up();
+  if (const auto found = tables_.find(table); found != tables_.end())
+    found->second.least = found->second.after_append;
+}
+
 bool AppendLog::has_any(const pb::Posts& posts) {
   catch_up();
   return std::ranges::any_of(posts.posts(),
@@ -177,6 +195,7 @@ void AppendLog::drop_old() {
       if (numbers_[id] <= first_) numbers_.erase(id);
     change.drop(kKind, first_);
     if (oldest.ids().empty()) continue;
+    if (tables_[oldest.table()].after_append <= first_ + 1) tables_.erase(oldest.table());
     pb::AppendRecord times;
     times.set_committed_ms(dropped_ms_.emplace(oldest.committed_ms()));
     times.set_latest_until_ms(now_ms());

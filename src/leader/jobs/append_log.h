@@ -18,7 +18,10 @@ namespace prefixsort {
 // commits the post.
 //
 // An *idempotent* post has no request id, so its writer's retry has another id. It counts as committed by any
-// post of the same lines since its ticket. So a first try that was delayed cannot undo a later removal.
+// post of the same lines since its ticket. A retry may also have more lines or fewer, so such a post is
+// *overtaken* if, since its ticket, its table has had an append and then the start of anything that can
+// remove lines. It must then be sent anew, by a node that has seen after its new ticket that the writer still
+// waits. So a first try that was delayed cannot undo a removal that followed its retry.
 //
 // The first look has no ticket, and may itself have been delayed. So it is told how long it may have taken,
 // and ids are kept for up to twice their time.
@@ -37,6 +40,9 @@ class AppendLog {
   bool has_any(const pb::Posts& posts);
   // Throws kTaken unless all of them may be committed.
   void check(const pb::Posts& posts);
+  // Throws kConflict if one is overtaken.
+  void check_order(const std::string& table, const pb::Posts& posts) const;
+  void note_removal(const std::string& table);
   // Throws if more ids would take the memory that other work needs.
   void check_room();
   // Adds the record of these posts to their commit.
@@ -60,6 +66,11 @@ class AppendLog {
   std::optional<int64_t> dropped_ms_;  // when the last record with ids that is gone was committed
   std::deque<int64_t> committed_ms_;   // of each record from `first_` on
   std::unordered_map<uint64_t, uint64_t> numbers_;  // by post
+  struct Tickets {
+    uint64_t after_append = 0;
+    uint64_t least = 0;  // of a post that is not overtaken
+  };
+  std::unordered_map<std::string, Tickets> tables_;  // those that the records name
 };
 
 }  // namespace prefixsort

@@ -1,5 +1,7 @@
 #include "leader/jobs/append_log.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "leader/test_records.h"
 
 namespace prefixsort {
@@ -49,6 +51,44 @@ TEST_F(AppendLogTest, ALonePostIsForgottenInTimeAndItsLateCopyIsRefused) {
   }
   posts.mutable_posts(0)->set_ticket(log.ticket());
   EXPECT_NO_THROW(successor.check(posts));
+}
+
+TEST_F(AppendLogTest, KeepsUpWithTwoHundredPostsASecondOnTheLeastMemory) {
+  ClockOnly host;
+  host.cluster = std::make_shared<ClusterFile>(ClusterFile{.memory_bytes = 64 << 20});
+  AppendLog log(host, records_);
+  for (uint64_t id = 1; host.now_ms < AppendLog::kKeptMs; host.now_ms += 2'500) {
+    pb::JobRecord job;
+    for (int post = 0; post < 500; ++post) job.mutable_spec()->mutable_append()->add_posts()->set_id(id++);
+    Records::Change change;
+    log.add(job, change);
+    records_.write(change, {});
+    log.drop_old();
+  }
+  // A known issue: the ids should not have to be in memory.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(log.check_room()), "check_room");
+}
+
+TEST_F(AppendLogTest, APostIsOvertakenByAnAppendThatARemovalFollows) {
+  ClockOnly host;
+  AppendLog log(host, records_);
+  pb::Posts late;
+  late.add_posts()->set_is_idempotent(true);
+  pb::JobRecord retry;
+  retry.mutable_spec()->set_table("t");
+  retry.mutable_spec()->mutable_append()->add_posts()->set_id(1);
+  log.note_removal("t");
+  Records::Change change;
+  log.add(retry, change);
+  records_.write(change, {});
+  log.note_removal("u");
+  EXPECT_NO_THROW(log.check_order("t", late));
+  EXPECT_THROW(AppendLog(host, records_).check_order("t", late), Error);  // a new leader cannot tell
+  log.note_removal("t");
+  EXPECT_THROW(log.check_order("t", late), Error);
+  EXPECT_NO_THROW(log.check_order("u", late));
+  late.mutable_posts(0)->set_ticket(log.ticket());
+  EXPECT_NO_THROW(log.check_order("t", late));
 }
 
 TEST_F(AppendLogTest, OnlyALaterCommitOfTheSameLinesCountsForAnIdempotentPost) {

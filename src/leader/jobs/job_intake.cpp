@@ -107,6 +107,8 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   if (record.is_append()) {
     context_.appends.check_room();
     record.mutable_loader_patience()->set_yields(!request.spec().append().posts().empty());
+  } else {
+    context_.appends.note_removal(request.spec().table());
   }
   if (request.has_ticket()) check_not_upset_since(context_.records, request.ticket(), request.spec());
   check_on_arrival(context_.records, request.spec());
@@ -229,6 +231,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
+  if (!upload) context_.appends.note_removal(spec.table());
   if (record.is_append()) record.set_sequence(++last_sequence_);
   if (!is_fleeting(record)) record.clear_loader_patience();
   record.set_nodes(static_cast<uint32_t>(context_.registry.world().nodes.size()));
@@ -236,6 +239,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     choose_input(record, upload);
     check_expected_version(record, spec);
     context_.appends.check(spec.append());
+    context_.appends.check_order(spec.table(), spec.append());
     check_memory(request);
   } catch (const Error& error) {
     // The upload was whole, so the verdict is kept with the spec, and holds for its request id.

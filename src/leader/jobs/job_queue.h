@@ -41,7 +41,7 @@ class JobQueue {
   // The running job that an owner's call is charged to.
   JobRun& run_of(const Call& call);
   void cancel(uint64_t job, const Call& call);
-  pb::JobList list();
+  pb::JobList list(const pb::ListJobs& request);
 
  private:
   struct Open {

@@ -3,6 +3,7 @@
 #include "leader/jobs/counting.h"
 #include "leader/jobs/job_order.h"
 #include "leader/jobs/job_queue.h"
+#include "leader/tables/table_changes.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
 
@@ -69,9 +70,18 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   return view;
 }
 
-pb::JobList JobQueue::list() {
+pb::JobList JobQueue::list(const pb::ListJobs& request) {
+  std::vector<const pb::JobRecord*> records;
+  if (request.open_on().empty()) {
+    records = oldest_first(context_.records);
+  } else {
+    for (const uint64_t job : jobs_in_use().open)
+      if (const pb::JobRecord& record = context_.records.job(job); table_of(record) == request.open_on())
+        records.push_back(&record);
+    std::ranges::sort(records, {}, place_of);
+  }
   pb::JobList list;
-  for (const pb::JobRecord* record : oldest_first(context_.records)) {
+  for (const pb::JobRecord* record : records) {
     if (record->is_append() && record->state() > pb::JOB_RUNNING) continue;
     const bool has_failed_upload = record->state() == pb::JOB_FAILED && !record->loading_for().empty();
     if (record->has_spec() || record->state() == pb::JOB_LOADING || has_failed_upload)

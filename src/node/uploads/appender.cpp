@@ -157,8 +157,15 @@ void Appender::commit(ClusterClient& client, const QueueName& name, Posts& group
           options);
       settle(group, [version = await_commit(client, upload.submit())](int) { return version; });
     } catch (const Error& error) {
-      const pb::PostStates states = find_posts(client, list(group));
-      settle(group, [&](int position) { return version_with(client, states.states(position)); });
+      const pb::Posts posts = list(group);
+      const pb::PostStates states = find_posts(client, posts);
+      settle(group, [&](int position) {
+        const uint64_t version = version_with(client, states.states(position));
+        // It may be overtaken, and only the writer's node can tell whether it is still wanted.
+        if (version == 0 && error.fault() == Fault::kConflict && posts.posts(position).is_idempotent())
+          throw Error(error);
+        return version;
+      });
       if (group.size() == count && (error.fault() == Fault::kTaken || ++failures == kMostFailures)) throw;
     }
   }

@@ -69,6 +69,7 @@ def with_lost_reply(c, words, has_acted, meanwhile):
     shell(f"ip link set port{leader} up")
     c.start(leader)
     c.ready()
+    return command.returncode, said
 
 
 def show(control):
