@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/disk_call.h"
 #include "client/append.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
@@ -96,6 +97,9 @@ ParkedText::ParkedText(const ApiCall& call, std::string text) {
 uint64_t remove_in_turn(const ApiCall& call, Remover remover,
                         const std::function<std::set<std::string>()>& find) {
   constexpr uint64_t kSortBytes = 16 << 20;
+  // The list goes through this disk, while the table's later jobs wait.
+  if (hang_watch().hangs(Storage::kOwn))
+    fail(Fault::kDisk, "this node's disk hangs; send it to another node");
   pb::JobSpec spec =
       JobRequest{
           .table = call.names[0], .patience = "1m", .priority = "high", .allow_empty = true, .merge = true}
