@@ -1,5 +1,5 @@
-"""As `late_post_undoes_delete`, but the client's connection is cut before it hangs up, so the paused node never
-learns of that. In the control the first post is never sent."""
+"""As `late_post_undoes_delete`, but the client's connection is cut before it hangs up, so the paused node
+never learns of that. In the control the first post is never sent."""
 
 import time
 

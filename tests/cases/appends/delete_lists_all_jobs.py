@@ -27,7 +27,8 @@ def show(control):
         sizes = []
         for n in numbers:
             before = sent_bytes()
-            assert c.ask(node, "/outback/t/delete", "POST", capture(n), timeout=90)[1] == b"Deleted 1 records\n"
+            answer = c.ask(node, "/outback/t/delete", "POST", capture(n), timeout=90)[1]
+            assert answer == b"Deleted 1 records\n"
             sizes.append(sent_bytes() - before)
         return min(sizes)
 

@@ -1,5 +1,5 @@
-"""As `late_post_undoes_delete`, but through a proxy that keeps its own connection to the paused node open when
-its client gives up. In the control the first post is never sent."""
+"""As `late_post_undoes_delete`, but through a proxy that keeps its own connection to the paused node open
+when its client gives up. In the control the first post is never sent."""
 
 import contextlib
 import time

@@ -1,5 +1,5 @@
-"""At `64M`, a hundred lines are posted while another table's job sorts for minutes. They must not wait for it,
-and no node may pass its memory. In the control there is no such job."""
+"""At `64M`, a hundred lines are posted while another table's job sorts for minutes. They must not wait for
+it, and no node may pass its memory. In the control there is no such job."""
 
 from cases.appends._posts import append, lines
 from cases.appends._slow_sorts import cluster_with_slow_input, start_sorts
