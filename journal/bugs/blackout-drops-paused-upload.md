@@ -9,4 +9,6 @@ The second is taken, since it is what a power cut does to a client that runs on 
 
 **The gap in that proof.** Another model found that the second history demands no haste: the nodes have seen no sign of death, and the manual already lets a job wait for a dead client that is merely silent. The first does demand that a pause cost only time. The fix left to try is to give such an upload its patience unless there is a sign of death, such as a new boot of the client's machine or a retry with its request id.
 
+Patience without such a sign would only move the bug: a client that dies in the blackout would hold up its table for all of `--patience`, though a dead upload is promised to give way. A sign needs the client's boot and process in the job's record, and a process on its machine that can look. That was not built.
+
 **Test.** The case `blackout-drops-paused-upload`, marked. In its control, the client falls silent first, and the upload survives.

@@ -11,4 +11,6 @@ Leaving it out loses keys in the second, as 0.7.0 did in `file-moved-from-down-n
 
 **The gap in that proof.** Another model found that n3 does not see the same in both: moving a file out changes the times of its folder, and in the case that folder is untouched. The proof holds only if a late node's folders have changed too, or their times cannot be trusted. The fix left to try is to leave a new file for the next job when no late node's folder has changed since the job began.
 
+That was weighed and not built. It compares a folder's time with the job's start, and on FUSE, as in the case, or NFS, that time is from another clock. If that clock is behind, a file that was moved from the late node passes for new, and its keys are lost, where today the job only fails.
+
 **Tests.** `connectors/growing_file_fails_waiting_local_job` is marked. `new_file_fails_waiting_local_job` demands the right table or the file's name.

@@ -6,5 +6,6 @@ Found by a tester, a model, that checked a record of clients against the promise
 
 **Cause.** Not confirmed. A second model ran the case again. Release 0.8.0 showed it in 1 job of 30, whose logs were not kept, and today's code in none of 45.
 All other jobs took 12 to 15 s: the node cannot send heartbeats, is declared lost after 4 s, and its input is sorted elsewhere 7 s later, as for any lost node. By reading, a node that is still heard would wait 30 s for the leader to locate the lists, which fits the slow jobs.
+A third model saw no slow job in 12 more, nor in 3 where the node kept its open connections.
 
 **Test.** The case `node-without-dialling-holds-removals`, marked. It depends on which node gets the work, so it can miss.
