@@ -170,6 +170,7 @@ void count_as_emptied(keeper::Answer& answer) {
   answer.clear_stamp();
   answer.clear_config();
   answer.clear_verified();
+  answer.clear_progress();
 }
 
 }  // namespace
@@ -190,8 +191,9 @@ uint64_t next_sequence(uint64_t last, int64_t unix_ms) {
   return std::max(last + 1, (now * kSequencesPerSecond) + ((last + 1) % kSequencesPerSecond));
 }
 
-void add_gap(keeper::Config& config, Stamp after, uint64_t epoch) {
+void add_gap(keeper::Config& config, Stamp after, uint64_t epoch, int64_t unix_ms) {
   keeper::Gap& gap = *config.add_gaps();
+  gap.set_unix_seconds(next_sequence(after.sequence, unix_ms) / kSequencesPerSecond);
   set_stamp(gap.mutable_after(), after);
   gap.set_epoch(epoch);
   gap.set_id(static_cast<uint32_t>(random_id()));
@@ -206,6 +208,19 @@ void add_term(keeper::Config& config, Stamp first) {
 
 bool has_last_term_of(const keeper::Config& config, const keeper::Config& other) {
   return other.terms().empty() || has_term(config, *other.terms().rbegin());
+}
+
+bool has_sole_keeper(const keeper::Config& config) {
+  return std::ranges::any_of(members_of(config),
+                             [&](NodeId node) { return is_write_quorum(config, {node}); });
+}
+
+bool has_writes_since_gap(const keeper::Config& config, const keeper::Answer& answer) {
+  if (config.gaps().empty() || answer.config().empty() || !has_sole_keeper(config)) return false;
+  const CatalogState state = state_of(answer);
+  const auto gap = std::ranges::mismatch(config.gaps(), state.config.gaps(), is_same_gap).in1;
+  return gap != config.gaps().end() && gap->unix_seconds() != 0 &&
+         state.stamp.sequence / kSequencesPerSecond > gap->unix_seconds();
 }
 
 Sifted discount_other_histories(KeeperAnswers& answers, CatalogState in_etcd) {
@@ -225,6 +240,13 @@ Sifted discount_other_histories(KeeperAnswers& answers, CatalogState in_etcd) {
     }
     if (!behind.empty()) {
       sifted.undecided = Fork{{newest}, behind};
+      break;
+    }
+    NodeSet late;
+    for (const auto& [node, answer] : answers)
+      if (has_writes_since_gap(higher.tip.config, answer)) late.insert(node);
+    if (!late.empty()) {
+      sifted.undecided = Fork{late.contains(newest) ? NodeSet() : NodeSet{newest}, late};
       break;
     }
     Branch lower = find_lower(higher.tip.config, answers, believed);

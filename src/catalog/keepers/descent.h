@@ -33,14 +33,20 @@ const KeeperAnswers::value_type& newest_of(const KeeperAnswers& answers);
 bool has_sound_keeper(const KeeperAnswers& answers);
 
 // Of the write that follows `last` in one term. Its low bits count the writes, and its high bits keep up with
-// the clock, so that a history which is written after a rollback passes the one that was abandoned. Nothing
-// else rests on that clock.
+// the clock, so that a history which is written after a rollback passes the one that was abandoned. Besides
+// that, the clock can only make a leader wait.
 uint64_t next_sequence(uint64_t last, int64_t unix_ms);
-void add_gap(keeper::Config& config, Stamp after, uint64_t epoch);
+void add_gap(keeper::Config& config, Stamp after, uint64_t epoch, int64_t unix_ms);
 // Notes the term that begins with the write `first`.
 void add_term(keeper::Config& config, Stamp first);
 // Whether the history of `config` has passed through the last term of `other`, as far back as it remembers.
 bool has_last_term_of(const keeper::Config& config, const keeper::Config& other);
+
+// Whether one keeper writes alone under `config`. Its history may then be no more than that machine's
+// snapshot.
+bool has_sole_keeper(const keeper::Config& config);
+// Whether such a history has given up a keeper that has written since. Disks that were gone could not have.
+bool has_writes_since_gap(const keeper::Config& config, const keeper::Answer& answer);
 
 // Keepers of two histories, where nothing shows which is in use.
 struct Fork {

@@ -14,7 +14,7 @@ CatalogState founded() {
 }
 
 CatalogState elect(CatalogState state, uint64_t epoch, uint64_t writes = 3) {
-  if (epoch >= state.stamp.epoch + 1000) add_gap(state.config, state.stamp, epoch);
+  if (epoch >= state.stamp.epoch + 1000) add_gap(state.config, state.stamp, epoch, 0);
   add_term(state.config, {epoch, state.stamp.sequence + 1});
   state.stamp = {epoch, state.stamp.sequence + 1 + writes};
   return state;
@@ -164,6 +164,20 @@ TEST(Descent, AGapPassesOverWritesOnlyIfItWasMadeOnTheseHosts) {
   EXPECT_EQ(taken(answers), 1500);
   answers[0].set_has_foreign_gap(true);
   EXPECT_EQ(taken(answers), 2);
+}
+
+TEST(Descent, ASoleKeeperWaitsForOneThatHasWrittenSinceItWasGivenUp) {
+  const CatalogState start = write_at(founded(), 1, 5);
+  CatalogState alone = start;
+  add_gap(alone.config, start.stamp, 1500, int64_t{3} * 86'400'000);
+  add_term(alone.config, alone.stamp = {1500, start.stamp.sequence + 1});
+  alone.config.mutable_rules(0)->add_required(0);
+  for (const int64_t day : {2, 4}) {
+    const CatalogState other = write_at(elect(start, 2), day, 2);
+    EXPECT_EQ(taken(sound_keepers({alone, other, other, other}), alone), day == 2 ? 1500 : 0);
+    EXPECT_EQ(taken(sound_keepers({alone, other}), alone), day == 2 ? 1500 : 0);
+  }
+  EXPECT_EQ(taken(sound_keepers({alone, write_at(alone, 4, 2)}), alone), 1500);
 }
 
 TEST(Descent, OneMachinesGapDoesNotOutweighKeepersThatWouldHaveSeenIt) {

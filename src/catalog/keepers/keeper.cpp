@@ -71,6 +71,10 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   }
   if (const auto kept = request.has_fence() ? host_copy_.stamp_in(request.founding()) : std::nullopt)
     set_stamp(answer.mutable_host_stamp(), *kept);
+  // Answers to a command are of different moments under a leader that writes, so they cannot be compared.
+  const bool is_election = request.has_fence() || (request.epoch() == 0 && request.founding() != kNoFounding);
+  if (log_ && is_election)
+    for (const auto& [keeper, synced] : log_->progress()) add_progress(&answer, keeper, synced);
   answer.set_has_gone_back(has_gone_back_);
   answer.set_promised_epoch(promised_epoch());
   answer.set_standing(standing_);

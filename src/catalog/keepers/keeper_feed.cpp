@@ -110,6 +110,9 @@ void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge, bool 
     recent_bytes_ -= recent_.front().size_bytes;
     recent_.pop_front();
   }
+  // Three keepers that have restarted wait for one another anyway.
+  if (const NodeSet members = members_of(config_); members.size() > 3)
+    for (const NodeId keeper : members) add_progress(entry, keeper, followers_.at(keeper).synced);
   set_stamp(request->mutable_append()->mutable_previous(), head_);
   recent_.push_back({head_, request, request->ByteSizeLong()});
   recent_bytes_ += recent_.back().size_bytes;
@@ -382,10 +385,16 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
     lease_.end(fmt::format("keeper {} knows a later leader", group_.name(keeper)));
     fail(Fault::kStale, "this node no longer leads");
   }
+  if (has_writes_since_gap(config_, answer)) {
+    lock.unlock();
+    lease_.end(fmt::format("keeper {} has written since it was given up", group_.name(keeper)));
+    fail(Fault::kStale, "this node no longer leads");
+  }
   Follower& follower = followers_.at(keeper);
   follower.stamp =
       answer.standing() == keeper::SOUND && is_ours ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
   if (follower.stamp) follower.asked_ms = asked_ms;
+  follower.synced = std::max(follower.synced, follower.stamp.value_or(Stamp{}));
   renew_trust();
   lessees_.add(answer, group_.nodes(), boot_ms());
   for (const keeper::Opened& one : answer.opened()) {

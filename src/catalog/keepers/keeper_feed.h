@@ -50,6 +50,7 @@ class KeeperFeed {
   };
   struct Follower {
     std::optional<Stamp> stamp;  // only if it answers, and is sound
+    Stamp synced{};              // the last that it had
     bool answers = true;
     int64_t progress_ms = 0;
     int64_t asked_ms = INT64_MIN;  // when the last call was sent that found it sound

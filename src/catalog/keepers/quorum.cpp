@@ -21,14 +21,26 @@ bool is_met(const keeper::Rule& rule, const NodeSet& keepers) {
   return std::cmp_equal(count_among(rule.required(), keepers), rule.required_size());
 }
 
+// Whether another keeper has seen this one further on, and its host has not. Its whole machine has then gone
+// back, perhaps to before a `cluster recover` that only the absent keepers still know of.
+bool has_lost_notes(NodeId node, const KeeperAnswers& answers) {
+  const keeper::Answer& own = answers.at(node);
+  if (own.has_gone_back()) return false;
+  for (const auto& [other, answer] : answers)
+    for (const keeper::Progress& seen : answer.progress())
+      if (seen.keeper() == node && to_stamp(seen) > to_stamp(own.stamp())) return true;
+  return false;
+}
+
 // The keepers, sorted by what their answers are worth.
 struct Witnesses {
   explicit Witnesses(const KeeperAnswers& answers) {
     for (const auto& [node, answer] : answers) {
       if (!answer.accepted()) continue;
       present.insert(node);
-      if (answer.standing() == keeper::SOUND) sound.insert(node);
-      if (answer.verified()) verified.insert(node);
+      const bool is_believed = !has_lost_notes(node, answers);
+      if (is_believed && answer.standing() == keeper::SOUND) sound.insert(node);
+      if (is_believed && answer.verified()) verified.insert(node);
       for (const NodeId gone : answer.lost())
         if (!answers.contains(gone)) lost.insert(gone);
     }

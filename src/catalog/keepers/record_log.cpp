@@ -154,6 +154,8 @@ void RecordLog::note(const keeper::Entry& entry) {
   stamp_ = to_stamp(entry.stamp());
   for (const keeper::Change& change : entry.changes())
     if (change.key() == kConfigKey) config_ = change.value();
+  for (const keeper::Progress& one : entry.progress())
+    progress_[one.keeper()] = std::max(progress_[one.keeper()], to_stamp(one));
 }
 
 std::string RecordLog::read(uint64_t offset, size_t most_bytes) const {
@@ -184,6 +186,8 @@ void RecordLog::copy_live_records(RecordLog& out, const Wanted& wanted) const {
     for (keeper::Change& change : *entry.mutable_changes())
       if (!change.value().empty() && wanted(change.key()) && last_change[change.key()] == stamp)
         *live.add_changes() = std::move(change);
+    if (stamp == stamp_)
+      for (const auto& [keeper, synced] : progress_) add_progress(&live, keeper, synced);
     if (live.changes_size() > 0 || stamp == stamp_) out.append(live);
   });
 }

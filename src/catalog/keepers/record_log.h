@@ -7,7 +7,7 @@
 
 namespace prefixsort {
 
-// A file of changes to the catalogue. Only its length, last stamp and config are held in memory.
+// A file of changes to the catalogue. Only its length, last stamp, config and progress are held in memory.
 class RecordLog {
  public:
   static constexpr const char* kKeepersName = "records";
@@ -22,6 +22,8 @@ class RecordLog {
 
   Stamp stamp() const { return stamp_; }
   const std::string& config() const { return config_; }
+  // The last write that each keeper is known to have synced.
+  const std::map<uint32_t, Stamp>& progress() const { return progress_; }
   uint64_t size_bytes() const { return size_bytes_; }
   // False if the file is a copy, or is damaged anywhere but in a last, unfinished append.
   bool is_intact() const { return intact_; }
@@ -44,6 +46,7 @@ class RecordLog {
   uint64_t size_bytes_ = 0;
   Stamp stamp_;
   std::string config_;
+  std::map<uint32_t, Stamp> progress_;
   bool intact_ = true;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "catalog/keepers/descent.h"
 #include "catalog/keepers/keeper_watch.h"
@@ -143,7 +144,11 @@ KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request&
   do {
     NodeSet members = members_of(known.config);
     members.merge(members_of(in_file));
-    all = keepers.ask_all(members, request, is_enough);
+    // A sole keeper is enough at once, so others would have no time to show that they have gone on.
+    const bool hears_all =
+        !request.has_fence() && has_sole_keeper(known.config) && known.config.gaps_size() > 0;
+    all = keepers.ask_all(members, request,
+                          [&](const KeeperAnswers& some) { return !hears_all && is_enough(some); });
     answers = without_strangers(all);
     if (sifted.undecided) fail_for_fork(keepers, *sifted.undecided);
     if (sifted.has_discounted_etcd) {
@@ -367,7 +372,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   result.head = {epoch, result.previous.sequence + 1};
   add_term(result.config, result.head);
   if (has_gap && !is_new && epoch > result.previous.epoch + kEpochsInGap / 2)
-    add_gap(result.config, result.previous, epoch);
+    add_gap(result.config, result.previous, epoch, unix_ms());
   const auto complete = [&] {
     revive_lasting_records(keepers, request, fenced, lasting, result);
     add_config(result);

@@ -10,7 +10,7 @@ from cases.rig.hosts import HostCluster
 from cases.rig.inputs import sorted_lines, url_lines
 
 
-def show(control, whole_machine=False):
+def show(control, whole_machine=False, writes_since=False):
     c = HostCluster(4, start=False)
     disk = Disk(c, 0, 400)
     c.start(*range(4))
@@ -22,6 +22,8 @@ def show(control, whole_machine=False):
     shutil.copytree(c.etc(0), c.etc(0) + ".snapshot")
     c.start(0)
     c.ready()
+    if writes_since:
+        c.put("since", url_lines("since", 10))
     c.stop(2, 3, kill=True)
     c.must("cluster", "recover", "--without", "n2,n3", show=True)
     c.put("index", new, "--mirror", "before-commit", "--from-scratch")

@@ -8,7 +8,7 @@ from cases.rig.basics import until
 RECOVER = "cluster", "recover", "--without", "n1,n2", "--accept-loss"
 
 
-def show(control):
+def show(control, alone=False):
     c = SnapshotCluster(3)
     c.start_all()
     c.must("submit", "index", "--mirror", "before-commit", stdin=b"a\n")
@@ -27,6 +27,6 @@ def show(control):
     c.must("submit", "later", "--mirror", "before-commit", stdin=b"b\n", at=monday)
     c.copy_disks("now" if control else "tuesday", "next", [0])
     c.copy_disks("next", "now", [0])
-    c.start(0, 1, 2, *([] if control else [3]))
+    c.start(*((0, 1, 2) if control else (0, 3) if alone else (0, 1, 2, 3)))
     status, out, said = c.attempt("ls", at=monday if control else None, show=True)
     return status == 0 and b"later" not in out, f"`ls` exits {status}: {out!r} {said[-300:]}"
