@@ -28,10 +28,8 @@ void ClusterWatch::poll() {
     const std::string text = read_file(path);
     version_ = version;  // only now, so that a failed read is tried again
     ClusterFile file = ClusterFile::parse(path, text);
+    if (file.revision < last->revision) return;  // a command may go by one that it has yet to install
     file.check_follows(*last);
-    if (file.revision < last->revision)
-      fail(Fault::kStale, "{} has revision {}, and this process has seen {}", path.string(), file.revision,
-           last->revision);
     const std::lock_guard lock(mutex_);
     current_ = std::make_shared<const ClusterFile>(std::move(file));
   } catch (const Error& problem) {
