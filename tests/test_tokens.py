@@ -118,6 +118,10 @@ def test_tokens_last_until_they_are_revoked(make_cluster, make_hosts, is_local):
     for token in first, second["token"]:
         assert statuses(token, cluster, range(3)) == {200}
         assert not subprocess.run(["grep", "-rlF", token, cluster.folder], capture_output=True).stdout
+    refusal = cluster.run("cluster", "rotate", check=False).stderr.decode()
+    assert second["name"] in refusal and "reading room" not in refusal
+    key = cluster.folder / "secrets" / "ca-key.pem" if is_local else f"{cluster.file.parent}.ca-key.pem"
+    assert second["name"] in cluster.run("cluster", "sync", "--authority-key", key).stderr.decode()
     cluster.run("cluster", "rotate")
     cluster.run("token", "revoke", "reading room")
     assert statuses(first, cluster, range(3)) == {401}

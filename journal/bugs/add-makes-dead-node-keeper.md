@@ -8,9 +8,9 @@ Found by a tester (a model).
 
 **Fix.** The drain fails at once, and names the node to start or replace.
 
-`add` itself takes a node that is down only if it may be a host that has yet to start, since several may be added before any is started. It must then be among the last in the file, with none after it that runs, and the leader must never have heard from it.
+`add` itself takes a node that is down only if it may be a host that has yet to start, since several may be added before any is started. It must then be among the last in the file, with none after it that runs, and nobody must have heard from it.
 
-**Left.** The newest host passes for such a one if it died before the last election.
+A first version asked only the leader, which [forgets](add-takes-newest-host-for-unstarted.md).
 
 **Test.** `tests/cases/membership/add_makes_dead_node_keeper.py`.
 

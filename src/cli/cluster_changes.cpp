@@ -66,7 +66,7 @@ void define_add(CLI::App& parent) {
           add_host(file, secrets, *host, *key);
           name = file.nodes.back().name;
         },
-        Consent::kOfThoseThatAnswer);
+        Consent::kOfThoseThatAnswer, *key);
     std::erase(edited.absent, name);
     const Path path = report(edited).path;
     tell("Copy {} to {}, and run there:\n  prefixsort node --cluster {} --name {}",
@@ -270,6 +270,7 @@ void define_sync(CLI::App& parent) {
       tell("Sent revision {}.", revision);
     else
       tell("Fetched revision {} into {}.", revision, cluster.path.parent_path().string());
+    if (!synced.approved.empty()) tell("Approved {}.", fmt::join(synced.approved, ", "));
     if (synced.doubt) tell("{}.", *synced.doubt);
     if (synced.has_vouched)
       tell(

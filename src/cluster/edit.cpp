@@ -24,6 +24,7 @@
 #include "catalog/config/tokens.h"
 #include "catalog/config/topology.h"
 #include "client/status.h"
+#include "cluster/approvals.h"
 #include "cluster/call_nodes.h"
 #include "cluster/config_quorum.h"
 #include "cluster/keeper_calls.h"
@@ -283,15 +284,18 @@ struct Proposal {
   explicit Proposal(const ConfigFolder& folder)
       : base(folder.bundle()), text(folder.text()), cluster(folder.cluster()), last(unedited(folder)) {}
 
-  pb::ConfigBundle make(uint64_t revision, const ConfigChange& change) const {
+  pb::ConfigBundle make(uint64_t revision, const ConfigChange& change,
+                        const std::optional<Path>& authority_key) const {
     ClusterFile next = cluster;
     Secrets secrets = base_secrets();
+    const ClusterFile before = ClusterFile::parse(cluster.path, base.cluster_file());
+    // A token cannot have sent files that no command has made.
+    if (!is_from_command(base)) approve_change({}, secrets, before, secrets, authority_key);
     next.revision = revision - 1;
     change(next, secrets);
-    secrets.erase(kDoubtedGrantsName);
     next.revision = revision;
     next.check_follows(last);
-    if (ClusterFile::parse(cluster.path, base.cluster_file()).secrets != cluster.secrets && !cluster.local)
+    if (before.secrets != cluster.secrets && !cluster.local)
       fail(Fault::kUsage,
            "the edit of {} moves \"secrets\", which running nodes and etcd cannot follow: take it back. To "
            "keep them elsewhere, make that folder a symbolic link",
@@ -303,6 +307,7 @@ struct Proposal {
     move_members_with_nodes(last, next);
     name_new_hosts(last, next, secrets);
     even_out_keepers(next);
+    approve_change(openings_of(before, base_secrets()), base_secrets(), next, secrets, authority_key);
     return next_bundle(base, text, next, secrets);
   }
   void refuse_edit() const {
@@ -372,8 +377,12 @@ pb::ConfigBundle with_secrets(const ClusterFile& own, const pb::ConfigBundle& ba
   ClusterFile file = ClusterFile::parse(own.path, base.cluster_file());
   file.revision = revision;
   Secrets secrets(base.secrets().begin(), base.secrets().end());
+  const Secrets earlier = secrets;
   change(secrets);
-  secrets.erase(kDoubtedGrantsName);
+  // What a node does, it does for any holder of the token.
+  if (own.agreed == nullptr)
+    approve_change(is_from_command(base) ? openings_of(file, earlier) : Openings(), earlier, file, secrets,
+                   {});
   pb::ConfigBundle next = next_bundle(base, base.cluster_file(), file, secrets);
   next.set_confirmed(revision);
   return next;
@@ -458,7 +467,8 @@ struct Terms {
   Consent consent = Consent::kOfQuorum;
   NodeSet lost{};
   bool sends_edit = false;
-  bool vouches = false;  // as in Leeway
+  bool vouches = false;                 // as in Leeway
+  std::optional<Path> authority_key{};  // if it is not in its usual place
 };
 
 // Steps 1 to 4. Returns the bundle on which the keepers have agreed.
@@ -476,7 +486,8 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, c
         std::ranges::any_of(offered, std::bind_front(descends_from, std::cref(proposal.base)));
     const uint64_t revision = std::max(pulled.highest_revision(), proposal.base.revision()) +
                               (terms.lost.empty() ? 1 : kRevisionsInGap);
-    pb::ConfigBundle next = proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change);
+    pb::ConfigBundle next =
+        proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change, terms.authority_key);
     const ClusterFile& cluster = proposal.last;
     check_changed_tls(cluster, next);
     // Nodes that wait for the edit cannot yet say what they may have forgotten. So they run it unconfirmed.
@@ -552,8 +563,8 @@ void change_folder(const Path& path, const ConfigChange& change, const Terms& te
   ConfigFolder folder(path);
   const Proposal proposal(folder);
   if (!terms.sends_edit) proposal.refuse_edit();
-  pb::ConfigBundle next =
-      proposal.make(std::max(proposal.cluster.revision, proposal.last.revision) + 1, change);
+  pb::ConfigBundle next = proposal.make(std::max(proposal.cluster.revision, proposal.last.revision) + 1,
+                                        change, terms.authority_key);
   check_lowered_memory(proposal.last, ClusterFile::parse(path, next.cluster_file()));
   check_changed_tls(proposal.last, next);
   next.set_confirmed(next.revision());
@@ -570,6 +581,15 @@ Edited change_cluster(const Path& path, const ConfigChange& change, const Terms&
       release_former_keepers(path);
   }
   return push_config(path);
+}
+
+bool revive_doubted_tokens(Secrets& secrets) {
+  const auto doubted = secrets.extract(kDoubtedGrantsName);
+  if (!doubted) return false;
+  Grants grants = parse_grants(secrets[kGrantsName]);
+  grants.merge(parse_grants(doubted.mapped()));
+  secrets[kGrantsName] = format_grants(grants);
+  return true;
 }
 
 // The nodes that have waited for a move are starting now.
@@ -598,6 +618,13 @@ ClusterFile peek_config(const ClusterFile& cluster) {
   const pb::ConfigBundle* newest = answers.newest();
   if (newest == nullptr || newest->revision() <= cluster.revision) return cluster;
   return ClusterFile::parse(cluster.path, newest->cluster_file());
+}
+
+NodeId find_first_unheard(const ClusterFile& cluster) {
+  NodeId first = 0;
+  for (const auto& [node, answer] : exchange(cluster, cluster.keepers, {}, kNodeProbeMs).of)
+    first = std::max(first, answer.first_unheard());
+  return first;
 }
 
 std::optional<std::string> find_refusal(const ClusterFile& cluster) {
@@ -673,8 +700,9 @@ void edit_local_cluster(const Path& path, const ConfigChange& change) {
   change_folder(path, change, {.sends_edit = true});
 }
 
-Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent) {
-  return change_cluster(path, change, {.consent = consent});
+Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent,
+                    const std::optional<Path>& authority_key) {
+  return change_cluster(path, change, {.consent = consent, .authority_key = authority_key});
 }
 
 Edited edit_cluster_without(const Path& path, const NodeSet& lost, const ConfigChange& change) {
@@ -691,9 +719,11 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
          "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",
          path.parent_path().string());
   own.check_hosts();
-  const bool vouches =
-      has_key && !own.cluster.local &&
-      (doubts_tokens_of(*pulled.newest(), own.base) || own.base.secrets().contains(kDoubtedGrantsName));
+  // An operator who has created tokens anew may have meant the old ones to stay ended.
+  const bool is_asked = authority_key || parse_grants(own.base_secrets()[kGrantsName]).empty();
+  const bool vouches = has_key && !own.cluster.local &&
+                       (doubts_tokens_of(*pulled.newest(), own.base) ||
+                        (is_asked && own.base.secrets().contains(kDoubtedGrantsName)));
   // Only a new revision settles two bundles of which neither replaces the other.
   const bool needs_revision = std::ranges::any_of(pulled.of, [&](const auto& entry) {
     const pb::ConfigBundle& theirs = entry.second.bundle();
@@ -705,25 +735,32 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
   // Files that no command has made need no consent, since a token cannot have sent them.
   const bool mends = authority_key || (has_key && !is_from_command(own.base) &&
                                        describe_unnamed_host(own.cluster, own.base_secrets()));
+  Synced synced{.edited = {}, .has_sent = true, .has_vouched = vouches};
   const auto mend = [&](const ClusterFile& cluster, Secrets& secrets) {
-    const auto doubted = secrets.extract(kDoubtedGrantsName);
-    if (doubted && has_key) secrets[kGrantsName] = doubted.mapped();
+    const bool has_revived = vouches && revive_doubted_tokens(secrets);
+    if (authority_key)
+      synced.approved = approve_all(cluster, secrets, find_authority_key(cluster, authority_key));
     const bool has_mended =
         mends && mend_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
-    return has_mended || (doubted && has_key);
+    return has_mended || has_revived || !synced.approved.empty();
   };
-  Synced synced{.edited = {}, .has_sent = true, .has_vouched = vouches};
   if (Secrets trial = own.base_secrets();
       own.text == own.base.cluster_file() && !needs_revision && !can_release && !mend(own.cluster, trial)) {
     synced.edited = push_config(path);
     synced.has_sent = own.cluster.local || outranks(own.base, *pulled.newest());
   } else {
-    synced.edited = change_cluster(path, mend, {.sends_edit = true, .vouches = has_key});
+    synced.edited =
+        change_cluster(path, mend, {.sends_edit = true, .vouches = has_key, .authority_key = authority_key});
     if (synced.edited.bundle.confirmed() != synced.edited.bundle.revision())
       synced.edited = confirm_move(path);
   }
   const auto& secrets = synced.edited.bundle.secrets();
   synced.doubt = describe_unnamed_host(synced.edited.cluster, {secrets.begin(), secrets.end()});
+  if (!synced.doubt && secrets.contains(kDoubtedGrantsName))
+    synced.doubt =
+        "Created tokens are refused since the nodes started on copies of their data folders. To make them "
+        "valid again, even any that were revoked after the copies were made, run `prefixsort cluster sync "
+        "--authority-key FILE`";
   return synced;
 }
 

@@ -14,6 +14,9 @@ ClusterFile pull_config(const Path& path);
 // The keepers' cluster file if it is newer than this one, or else this one. Writes nothing.
 ClusterFile peek_config(const ClusterFile& cluster);
 
+// The nodes from this one on have not been heard to run by the keepers that answer, unless they are keepers.
+NodeId find_first_unheard(const ClusterFile& cluster);
+
 // Why nodes that run may seem down: the keepers turn this host away, or run from a copy of this folder.
 std::optional<std::string> find_refusal(const ClusterFile& cluster);
 
@@ -40,7 +43,8 @@ using ConfigChange = std::function<void(ClusterFile&, Secrets&)>;
 
 // Applies `change` to the newest revision, and sends the result to every node. Of two commands at once, one
 // goes on from the other's result. Throws if this host's file has an edit that has not been sent.
-Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent = Consent::kOfQuorum);
+Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent = Consent::kOfQuorum,
+                    const std::optional<Path>& authority_key = {});
 // The same without the `lost` nodes, whose own revisions the result outranks.
 Edited edit_cluster_without(const Path& path, const std::set<NodeId>& lost, const ConfigChange& change);
 
@@ -59,11 +63,13 @@ void outlast_leases(const Edited& edited);
 struct Synced {
   Edited edited;
   bool has_sent = false;
-  bool has_vouched = false;            // for created tokens that the nodes had put in doubt
-  std::optional<std::string> doubt{};  // of a host, for the operator
+  bool has_vouched = false;             // for created tokens that the nodes had put in doubt
+  std::optional<std::string> doubt{};   // of a host or of tokens, for the operator
+  std::vector<std::string> approved{};  // see approvals.h
 };
 
-// Fetches, and makes a new revision only if this host's file was edited, or the certificate lacks a host.
+// Fetches, and makes a new revision only if this host's file was edited, or the authority's key mends
+// or approves something.
 Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key);
 
 }  // namespace prefixsort

@@ -1,6 +1,7 @@
 #include "cluster/granting.h"
 
 #include "base/clock.h"
+#include "catalog/config/agreed_config.h"
 #include "catalog/config/tokens.h"
 #include "cluster/edit.h"
 #include "cluster/secrets.h"
@@ -13,9 +14,20 @@ namespace {
 
 constexpr size_t kMostGrantsBytes = 64 << 10;  // every node holds several copies of the bundle
 
+// Ends the doubted token of this name, so that the operator cannot vouch for it. Returns whether there was
+// one.
+bool end_doubted(Secrets& secrets, const std::string& name) {
+  if (!secrets.contains(kDoubtedGrantsName)) return false;
+  Grants doubted = parse_grants(secrets[kDoubtedGrantsName]);
+  const size_t ended = std::erase_if(doubted, [&](const auto& entry) { return entry.second.name == name; });
+  secrets[kDoubtedGrantsName] = format_grants(doubted);
+  if (doubted.empty()) secrets.erase(kDoubtedGrantsName);
+  return ended > 0;
+}
+
 // The client's token is judged by the very secrets that are changed, since a rotation may begin at any time.
 Edited edit_grants(const ClusterFile& cluster, const std::optional<std::string>& shown,
-                   const std::function<void(Grants&)>& change) {
+                   const std::function<void(Grants&, Secrets&)>& change) {
   return edit_secrets(cluster, [&](Secrets& secrets) {
     pb::ConfigBundle base;
     base.mutable_secrets()->insert(secrets.begin(), secrets.end());
@@ -23,9 +35,10 @@ Edited edit_grants(const ClusterFile& cluster, const std::optional<std::string>&
       throw HttpError(
           403, "this token is being rotated out, so it cannot create or revoke others: use the new one");
     Grants grants = parse_grants(secrets[kGrantsName]);
-    change(grants);
+    const size_t count = grants.size();
+    change(grants, secrets);
     secrets[kGrantsName] = format_grants(grants);
-    if (secrets[kGrantsName].size() > kMostGrantsBytes)
+    if (grants.size() > count && secrets[kGrantsName].size() > kMostGrantsBytes)
       fail(Fault::kBadInput, "the list of tokens would pass {} bytes; revoke some first", kMostGrantsBytes);
   });
 }
@@ -81,7 +94,8 @@ std::string grant_token(const ClusterFile& cluster, Grant& grant, const std::opt
     fail(Fault::kUsage, "a token's name may have up to 100 characters of printable ASCII, but no slash");
   for (const std::string& table : grant.tables) check_name("table", table);
   grant.created_unix_ms = unix_ms();
-  edit_grants(cluster, shown, [&](Grants& grants) {
+  edit_grants(cluster, shown, [&](Grants& grants, Secrets& secrets) {
+    end_doubted(secrets, grant.name);
     grants.erase(hash);  // of an earlier try
     for (const auto& [other_hash, other] : grants)
       if (other.name == grant.name)
@@ -94,7 +108,8 @@ std::string grant_token(const ClusterFile& cluster, Grant& grant, const std::opt
 void revoke_token(const ClusterFile& cluster, const std::string& name,
                   const std::optional<std::string>& shown) {
   bool was_there = false;
-  const Edited edited = edit_grants(cluster, shown, [&](Grants& grants) {
+  const Edited edited = edit_grants(cluster, shown, [&](Grants& grants, Secrets& secrets) {
+    was_there |= end_doubted(secrets, name);
     was_there |= std::erase_if(grants, [&](const auto& entry) { return entry.second.name == name; }) > 0;
   });
   if (!has_reached_all(edited)) outlast_leases(edited);

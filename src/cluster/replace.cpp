@@ -203,13 +203,14 @@ void top_up_among(ClusterFile& cluster, const pb::StatusReply& status) {
   cluster.keepers = running.keepers;
 }
 
-// Several hosts may be added before any is started. Those are the last in the file, and no leader has heard
+// Several hosts may be added before any is started. Those are the last in the file, and nobody has heard
 // from them. The result has them as up.
 pb::StatusReply with_hosts_yet_to_start(const ClusterFile& cluster, pb::StatusReply status, NodeId coming) {
   constexpr int64_t kLeaderMs = 2000;
   ClusterClient client(ClusterFile::load(cluster.path));
   const pb::StatusReply by_leader = try_status(client, kLeaderMs).value_or(pb::StatusReply());
-  for (int node = static_cast<int>(coming) - 1; node >= 0 && !status.nodes(node).up(); --node) {
+  const auto first = static_cast<int>(cluster.local ? 0 : find_first_unheard(client.cluster()));
+  for (int node = static_cast<int>(coming) - 1; node >= first && !status.nodes(node).up(); --node) {
     if (node < by_leader.nodes_size() && by_leader.nodes(node).pid() != 0) break;
     status.mutable_nodes(node)->set_up(true);
   }

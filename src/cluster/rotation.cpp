@@ -9,6 +9,7 @@
 #include "catalog/config/tokens.h"
 #include "catalog/config/topology.h"
 #include "catalog/etcd/etcd_client.h"
+#include "cluster/approvals.h"
 #include "cluster/secrets.h"
 
 namespace prefixsort {
@@ -156,21 +157,24 @@ Edited begin_rotation(const Path& cluster_path, const std::optional<Path>& autho
   if (stage_in(cluster_path) == Stage::kOpen && unfinished.is_begun())
     return conclude(push_config(cluster_path));
   Secrets announced;
-  require_no_refusal(edit_cluster(cluster_path, [&](const ClusterFile& cluster, Secrets& secrets) {
+  const auto announce_all = [&](const ClusterFile& cluster, Secrets& secrets) {
     if (stage_of(secrets) == Stage::kOpen)
       fail(Fault::kFailed, "the last rotation is still open: run `prefixsort cluster rotate --finish` first");
     check_hosts_are_named(cluster, secrets, find_authority_key(cluster, authority_key));
+    require_approval(cluster, secrets, find_authority_key(cluster, authority_key));
     for (const std::string& name : token_names(secrets)) announce(secrets, name);
     note_offered(cluster, last_announced(secrets, kTokenName));
     announced = secrets;
-  }));
+  };
+  require_no_refusal(edit_cluster(cluster_path, announce_all, Consent::kOfQuorum, authority_key));
   unfinished.begin(last_announced(announced, kTokenName));
-  return conclude(edit_cluster(cluster_path, [&](const ClusterFile& cluster, Secrets& secrets) {
+  const auto switch_all = [&](const ClusterFile& cluster, Secrets& secrets) {
     if (!secrets.contains(next) || secrets[next] != announced[next])
       fail(Fault::kFailed, "another `prefixsort cluster rotate` has taken over from this one");
     renew_authority(cluster, secrets, find_authority_key(cluster, authority_key));
     for (const std::string& name : token_names(secrets)) switch_to_announced(secrets, name);
-  }));
+  };
+  return conclude(edit_cluster(cluster_path, switch_all, Consent::kOfQuorum, authority_key));
 }
 
 Edited finish_rotation(const Path& cluster_path) {

@@ -17,6 +17,7 @@
 #include "catalog/config/host_port.h"
 #include "catalog/config/tokens.h"
 #include "catalog/etcd/moved_members.h"
+#include "cluster/approvals.h"
 
 namespace prefixsort {
 namespace {
@@ -247,6 +248,9 @@ void create_secrets(const ClusterFile& cluster, const std::optional<Path>& autho
   write_file(cluster.authority_file(), sign_authority(authority, authority));
   write_file(cluster.key_file(), key_text(key));
   write_file(cluster.certificate_file(), sign_hosts(named_addresses(cluster), key, authority));
+  Secrets secrets = {{kAuthorityName, read_file(cluster.authority_file())}};
+  approve_all(cluster, secrets, key_file);
+  write_file(cluster.secrets / kApprovalsName, secrets[kApprovalsName]);
 }
 
 Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& given) {
@@ -260,6 +264,10 @@ Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& g
 
 bool has_authority_key(const ClusterFile& cluster, const std::optional<Path>& given) {
   return exists(authority_key_path(cluster, given));
+}
+
+std::string read_authority_key(const Secrets& secrets, const Path& authority_key) {
+  return key_text(load_authority(secrets, authority_key).key);
 }
 
 std::optional<std::string> describe_unnamed_host(const ClusterFile& cluster, const Secrets& secrets) {

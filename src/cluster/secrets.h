@@ -12,6 +12,8 @@ std::string create_token(const std::string& identity);
 // Where the authority's key is. Throws if it is not here.
 Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& given);
 bool has_authority_key(const ClusterFile& cluster, const std::optional<Path>& given);
+// The text of the key that these secrets' authority has. Throws if the file lacks it.
+std::string read_authority_key(const Secrets& secrets, const Path& authority_key);
 // Throws unless the holder of that key has named every host. Whoever has only a token can add a node, too.
 void check_hosts_are_named(const ClusterFile& cluster, const Secrets& secrets, const Path& authority_key);
 // Says what to do, if the certificate lacks a host of the cluster.

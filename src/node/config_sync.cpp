@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "catalog/boot_clock.h"
 #include "catalog/config/tokens.h"
+#include "catalog/number_file.h"
 #include "protocol/calls.h"
 #include "protocol/timing.h"
 
@@ -35,6 +36,11 @@ bool prevails(const pb::ConfigExchange& offer, const pb::ConfigBundle& other) {
 
 bool is_keeper(const ClusterFile& cluster, NodeId node) {
   return std::ranges::count(cluster.keepers, node) > 0;
+}
+
+void raise_to(std::atomic<NodeId>& number, NodeId least) {
+  for (NodeId now = number; now < least && !number.compare_exchange_weak(now, least);) {
+  }
 }
 
 // Hosts that were added without a quorum know nothing of what the keepers before them have confirmed.
@@ -104,6 +110,8 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer, NodeId 
     for (const std::string& token : state->tokens)
       if (proves_any(offer, {token})) laggards_[caller] = token;
   }
+  if (caller < state->cluster.nodes.size() && !is_keeper(state->cluster, caller))
+    raise_to(first_unheard_, caller + 1);
   if (!needs_disk(offer)) {
     pb::ConfigExchange answer = own_offer(false);
     return is_trusted && prevails(answer, offer.bundle()) ? own_offer(true) : answer;
@@ -138,6 +146,7 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer, NodeId 
   pb::ConfigExchange answer =
       own_offer(!offer.has_bundle() || outranks(agreed_.get()->bundle, offer.bundle()));
   *answer.mutable_claim() = claim;
+  answer.set_first_unheard(first_unheard_);
   return answer;
 }
 
@@ -274,7 +283,22 @@ void ConfigSync::step(const Office& office) {
   // One that seems absent may run, on a file so old that it names no node to ask.
   if (const Ids absent = leads ? office.long_absent() : Ids(); !absent.empty())
     ask(absent[random_id() % absent.size()]);
+  if (is_keeper(*cluster, self_)) store_first_unheard(*cluster);
   mend_folder(*cluster);
+}
+
+// Each node calls the keepers as it starts. So they can tell one that has died from one that has yet to
+// start.
+void ConfigSync::store_first_unheard(const ClusterFile& cluster) try {
+  const Path path = fmt::format("{}.heard-{}", cluster.path.string(), self_);
+  if (!stored_unheard_)
+    stored_unheard_ = std::min<uint64_t>(read_number_file(path).value_or(0), cluster.nodes.size());
+  raise_to(first_unheard_, static_cast<NodeId>(*stored_unheard_));
+  if (first_unheard_ == *stored_unheard_) return;
+  stored_unheard_ = first_unheard_;
+  write_number_file(path, *stored_unheard_, 0644);
+} catch (const Error&) {
+  // The folder may be read-only. Any keeper that has not restarted since still knows.
 }
 
 // A command may have been cut short in this folder, or the operator may have copied another one here.

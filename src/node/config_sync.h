@@ -58,6 +58,7 @@ class ConfigSync {
   void ask(NodeId peer);
   void send_under(const std::string& token, NodeId peer);
   void send_to_laggard();
+  void store_first_unheard(const ClusterFile& cluster);
   void mend_folder(const ClusterFile& cluster);
 
   AgreedConfig& agreed_;
@@ -70,6 +71,8 @@ class ConfigSync {
   std::atomic<int64_t> contested_until_ms_ = 0;
   std::mutex laggards_mutex_;
   std::map<NodeId, std::string> laggards_;  // nodes that lack the latest token, and one that they have
+  std::atomic<NodeId> first_unheard_ = 0;   // as in ConfigExchange
+  std::optional<uint64_t> stored_unheard_;  // once it has been read
   int64_t doubted_ms_ = INT64_MIN;          // the last doubt of the clock that has hastened a step
   NodeId withholder_ = kNoNode;             // who last named a later bundle without sending it
   uint64_t other_history_ = 0;              // the checksum that was last logged as such

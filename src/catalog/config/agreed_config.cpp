@@ -2,7 +2,7 @@
 //
 //   agreed/bundle     one RememberedConfig of membership.proto
 //   agreed/claim      a ConfigClaim for which the host's folder had no room
-//   agreed/identity   that of `agreed` itself (see file_identity.h), only if the host's folder is read-only
+//   agreed/identity   that of `agreed/bundle` (see file_identity.h), only if the host's folder is read-only
 //   agreed/secrets/   the secrets as files, only if the host's folder is read-only
 #include "catalog/config/agreed_config.h"
 
@@ -70,10 +70,10 @@ bool has_secrets_of(const ClusterFile& cluster, const pb::ConfigBundle& bundle) 
   return false;
 }
 
-// Nodes read the list of created tokens from the bundle, and nothing else reads it.
+// The lists of created tokens and approvals are read only from the bundle.
 bool has_secrets_for_etcd(const ClusterFile& cluster, pb::ConfigBundle bundle) {
-  bundle.mutable_secrets()->erase(kGrantsName);
-  bundle.mutable_secrets()->erase(kDoubtedGrantsName);
+  for (const char* name : {kGrantsName, kDoubtedGrantsName, kApprovalsName})
+    bundle.mutable_secrets()->erase(name);
   return has_secrets_of(cluster, bundle);
 }
 
@@ -96,14 +96,15 @@ bool changes_start(const ClusterFile& earlier, const ClusterFile& later, NodeId 
          (settings(earlier) != settings(later) || (later.names_threads && earlier.threads != later.threads));
 }
 
-std::string identity_text(const Path& identity_file) {
-  return number_file_text(file_identity(File::open(identity_file.parent_path())));
+// Not of its folder, which a restore in place keeps. Each change makes a new file.
+std::string identity_text(const Path& data_folder) {
+  return number_file_text(file_identity(File::open(data_folder / kMemoryName)));
 }
 
 // Whether it is neither empty nor a copy. Release 0.8.0 noted no identity, so there only a keeper can tell.
 bool is_original(const Path& data_folder) {
   const Path path = data_folder / kIdentityName;
-  return exists(path) ? read_file(path) == identity_text(path)
+  return exists(path) ? exists(data_folder / kMemoryName) && read_file(path) == identity_text(data_folder)
                       : RecordLog::is_original(data_folder / "catalog" / RecordLog::kKeepersName);
 }
 
@@ -239,9 +240,8 @@ bool AgreedConfig::remember(const pb::ConfigBundle& bundle) {
   };
   if (!is_folder_read_only()) return store_in_time(write);
   write();
+  try_storing([&] { write_if_changed(data_folder_ / kIdentityName, identity_text(data_folder_)); });
   write_secrets(secrets_, bundle);
-  const Path identity = data_folder_ / kIdentityName;
-  try_storing([&] { write_if_changed(identity, identity_text(identity)); });
   return true;
 }
 

@@ -10,8 +10,8 @@
 
 namespace prefixsort {
 
-// Among a bundle's secrets, but never a file: the created tokens that nodes have put in doubt. The next
-// change drops them, unless it vouches for them.
+// Among a bundle's secrets, but never a file: the created tokens that nodes have put in doubt. They are
+// refused until the operator vouches for them.
 constexpr const char* kDoubtedGrantsName = "doubted-grants";
 
 // What a node runs: the last bundle that it has from the keepers, and a lease that shows it to be current.

@@ -22,8 +22,8 @@ constexpr int kMostAncestors = 256;
 
 // In an order in which no token that stays valid is ever missing.
 std::vector<Path> shared_secrets(const Path& folder) {
-  std::vector<Path> paths = {folder / kAuthorityName, folder / kKeyName, folder / kCertificateName,
-                             folder / kGrantsName, folder / kEndedTokensName};
+  std::vector<Path> paths = {folder / kAuthorityName, folder / kKeyName,         folder / kCertificateName,
+                             folder / kGrantsName,    folder / kEndedTokensName, folder / kApprovalsName};
   for (const Path& token : {folder / kTokenName, folder / kReadOnlyTokenName})
     paths.insert(paths.end(), {token.string() + kOldEnding, token, token.string() + kNextEnding});
   return paths;

@@ -12,6 +12,8 @@ namespace prefixsort {
 
 using Secrets = std::map<std::string, std::string>;  // by file name
 
+constexpr const char* kApprovalsName = "approvals";  // see cluster/approvals.h
+
 // `cluster recover` skips so many, since keepers that it gives up may have revisions that the rest never saw.
 constexpr uint64_t kRevisionsInGap = 1000;
 
