@@ -6,7 +6,7 @@ Found by a tester, a model, that tried [the fix for a place's other names](other
 
 **Cause.** The record of the last backup was found only by the given path and by where its links lead.
 
-**Fix.** It is also kept under the backup's series, which all copies of a place share. That record counts only for a name that has none, so a copy that this cluster goes on backing up to is judged by its own.
+**Fix.** It is also kept under the backup's series, which all copies of a place share. At first that record counted [only for a name that has none](former-place-restores-old-backup.md).
 
 **Test.** The case `second-mount-restores-old-backup`.
 

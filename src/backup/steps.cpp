@@ -127,13 +127,15 @@ std::vector<pb::Request> BackupSteps::last_backup_requests() const {
 }
 
 pb::LastBackup BackupSteps::find_own_last(uint64_t series) const {
+  std::vector<pb::Request> requests = last_backup_requests();
+  // The name may be a second mount, or a copy that this cluster has never backed up to, or has left.
+  if (series != 0) requests.push_back(series_request(series));
   pb::LastBackup own;
-  for (const pb::Request& request : last_backup_requests()) {
+  for (const pb::Request& request : requests) {
     const auto last = work.client().ask<pb::LastBackup>(request);
     if (last.unix_ms() > own.unix_ms()) own = last;
   }
-  // A name that this cluster has never backed up to may be a second mount, or a copy.
-  return own.number() != 0 || series == 0 ? own : work.client().ask<pb::LastBackup>(series_request(series));
+  return own;
 }
 
 void BackupSteps::record_as_last(const pb::Backup& backup) {
