@@ -39,5 +39,5 @@ Each hang that ends doubles the limit. If half of the nodes say that their disks
 - If a job's bound cannot pay to do without a hung node's runs, and they cannot be read, the job fails at `--patience`. A live node does not lift the bound.
 - With short prefixes on three machines, a job waited a further 25 s for bytes in 4 of 8 runs, after its hung node had been given up. That is probably the longest gap between audits. Its patience starts anew when the node is given up.
 - While half of the disks hang, reports and repairs that need them wait. If most keepers' do, the leader's next write ends its term, and reads wait too.
-- A node whose cluster file is on the hung disk may block outside any of this. Its [log](log-on-hung-disk.md) no longer stops it.
+- A node's [log](log-on-hung-disk.md) and [cluster folder](hung-cluster-folder.md) have rules of their own.
 - The trap of the fault harness polls inside its `fsync`, so it counts as a slow disk. The older rules in [hung-disks.md](../hung-disks.md) and [stalled-uploads.md](../stalled-uploads.md) deal with that, and stay.

@@ -7,7 +7,7 @@ Found by reading, by a model, as a gap of [hung-disk-stalls-work](hung-disk-stal
 **Cause.** The leader wrote its log lines on its own thread, so it blocked before it could step down, and its lease was still renewed.
 
 **Fix.** One thread writes the log. Whoever logs waits up to half a second for the line, so none is lost when a process ends, and not at all while the log is behind. Beyond 256 KiB of waiting lines, new ones are dropped.
-A stuck pipe or journal is covered in the same way. A cluster file on a hung disk was not tried.
+A stuck pipe or journal is covered in the same way. The cluster folder has [another rule](hung-cluster-folder.md).
 
 **Test.** The case `log-on-hung-disk`.
 

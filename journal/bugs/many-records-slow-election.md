@@ -11,6 +11,6 @@ With 20,000 records, reads then stopped for 5.5 s, most of it the old leader's l
 
 **Left.** The time still grows with the records, in 32 times fewer calls. A new leader must read them all. With records of 100 bytes, in one run on 32 cores under a load of about 80, taking office took 1.3 s for 20,000, 7.0 s for 80,000 and 32 s for 320,000, without the old leader's lease. So it grows a little faster than they do.
 
-**Tests.** The case `many-records-slow-election`, which failed before. `Election.ASuccessorFindsLargeRecordsAmongManySmallOnes` covers the step back to short pages.
+**Tests.** The case `many-records-slow-election`, which failed before. `Election.ASuccessorFindsLargeRecordsAmongManySmallOnes` covers the step back to short pages. `KnownIssue.AnElectionTakesNoLongerWithMoreRecords` is expected to fail.
 
 **Cost.** Where large records follow small ones, etcd builds one answer of up to 64 MiB in vain.

@@ -98,6 +98,7 @@ class LeaderTerm final : public Catalog::Term {
   Catalog::Records take_records() override { return std::move(records_); }
   std::string lineage() const override { return lineage_.SerializeAsString(); }
   bool holds() const override { return lease_->holds(); }
+  void end(std::string_view reason) const override { lease_->end(reason); }
   std::function<bool()> proof() const override {
     return [this, is_proven = lease_->proof(), now_ms = boot_ms()] {
       return has_recalled_ && now_ms < feed_->trusted_until_ms() && is_proven();

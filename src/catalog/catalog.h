@@ -52,6 +52,8 @@ class Catalog {
     virtual std::string lineage() const { return {}; }
     // False for good once the lease may have run out.
     virtual bool holds() const = 0;
+    // Makes it so at once, and stops renewing the lease. Never waits.
+    virtual void end(std::string_view /*reason*/) const {}
     // A deposed leader may believe that for some seconds. This turns true, mostly at once, when no successor
     // can have taken office before the call. Only then may a request be answered from the records.
     virtual std::function<bool()> proof() const {

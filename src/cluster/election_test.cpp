@@ -1,6 +1,8 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
+#include <numeric>
 #include <random>
 
 #include "catalog/etcd/lease.h"
@@ -80,6 +82,31 @@ TEST(Election, ASuccessorFindsLargeRecordsAmongManySmallOnes) {
   }
   term.reset();
   EXPECT_TRUE(cluster.elect(1)->take_records() == expected);
+}
+
+// By bytes, since the time depends on the machine.
+TEST(KnownIssue, AnElectionTakesNoLongerWithMoreRecords) {
+  TestCluster cluster;
+  auto term = cluster.elect(0);
+  const auto read_to_elect = [&] {
+    const auto received = [&] {
+      const Traffic traffic = cluster.meter.total();
+      return std::reduce(traffic.received.begin(), traffic.received.end());
+    };
+    term.reset();
+    const uint64_t before = received();
+    term = cluster.elect(0);
+    return received() - before;
+  };
+  const uint64_t with_none = read_to_elect();
+  for (unsigned batch = 0; batch < 40; ++batch) {
+    Records changes;
+    for (unsigned key = 50 * batch; key < 50 * (batch + 1); ++key)
+      changes[fmt::format("job/{:04}", key)] = random_bytes(1000, key);
+    term->write(changes, {});
+  }
+  const uint64_t with_many = read_to_elect();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(with_many, 4 * with_none), "with_many");
 }
 
 TEST(Election, ADeposedLeaderCannotWrite) {

@@ -110,6 +110,7 @@ pb::Heartbeat Membership::take_heartbeat() {
 
 void Membership::send_heartbeat() {
   measure_usage();
+  resign_if_folder_hangs();
   const NodeId leader = leader_;
   const size_t nodes = pace(*node_.cluster.get());
   // Among many nodes, the next one may be ten seconds away.
@@ -164,13 +165,31 @@ bool Membership::can_read_secrets(const ClusterFile& cluster) {
   constexpr int64_t kCheckGapMs = 1000;
   if (steady_ms() < next_secrets_check_ms_) return reads_secrets_;
   next_secrets_check_ms_ = steady_ms() + kCheckGapMs;
+  looking_ms_ = 0;
   try {
+    const DiskCall call(Storage::kOwn);
     check_secrets(cluster);
     reads_secrets_ = true;
   } catch (const std::exception& error) {
     if (std::exchange(reads_secrets_, false)) log("secrets_unreadable", "{}", error.what());
   }
+  looking_ms_ = -1;
   return reads_secrets_;
+}
+
+// The threads that follow elections and renew the lease on the secrets both wait for that folder. So this
+// node would keep its office, but soon accept no token.
+void Membership::resign_if_folder_hangs() {
+  constexpr int64_t kHungMs = 10'000;
+  int64_t waited_ms = looking_ms_;
+  if (waited_ms < 0 ||
+      !looking_ms_.compare_exchange_strong(waited_ms,
+                                           waited_ms + tick_ms(node_.cluster.get()->nodes.size())) ||
+      waited_ms < kHungMs || leader_ != node_.self.node)
+    return;
+  const std::lock_guard lock(mutex_);
+  if (own_term_ != nullptr) own_term_->end("the disk with the cluster's folder hangs");
+  leader_ = kNoNode;
 }
 
 void Membership::follow_election() {

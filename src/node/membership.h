@@ -49,6 +49,7 @@ class Membership {
   size_t pace(const ClusterFile& cluster) const;
   bool may_campaign(const ClusterFile& cluster) const;
   bool can_read_secrets(const ClusterFile& cluster);
+  void resign_if_folder_hangs();
   void measure_usage();
   pb::Heartbeat take_heartbeat();
   bool campaign(int64_t silence_ms);
@@ -81,6 +82,8 @@ class Membership {
   int64_t next_campaign_ms_ = 0;
   int64_t next_secrets_check_ms_ = 0;
   bool reads_secrets_ = true;
+  // How long a look at the secrets has been under way, in ticks so that a pause does not count; or -1.
+  std::atomic<int64_t> looking_ms_ = -1;
   std::mutex answer_mutex_;
   std::string heartbeat_answer_;  // the last; see LeaderEnv
   std::mutex mutex_;
