@@ -7,6 +7,6 @@ A link that filled at once, or within 10 s, cost no office, in one run each. The
 
 **Cause,** by reading. Every renewal of the lease goes to etcd's leader, whichever member is asked, and has 2 s. While the delay grows slowly, that member's heartbeats still come evenly, so the others see no reason to elect.
 
-**Not tried.** The member could hand etcd's leadership over when its own reads grow slow. It cannot easily tell its own link from a load on all, where that would add elections. A longer lease would make every real failure last longer.
+**Tried, and left out.** Once its renewals had taken over 0.4 s for 1.5 s, the cluster's leader timed each member's own answer, and asked etcd's leader to hand over if it was eight times slower than most. The case held in four runs of four, but also in three of three without it. So nothing showed that it helps, and it adds elections and calls on thin links. A longer lease would make every real failure last longer.
 
 **Test.** The case `slow-etcd-link-deposes-leader`, which is expected to fail.

@@ -32,6 +32,7 @@ def show(control):
     named = [name for name in ("loot", "by-command", "by-http", "reading-room", "n3") if f'{name}"' in said]
     c.must("token", "revoke", "by-http")
     approved = c.attempt("cluster", "sync", "--authority-key", c.admin + ".ca-key.pem", show=True)[2]
-    for words in [], ["--finish"], []:
-        c.must("cluster", "rotate", *words)
+    c.must("cluster", "rotate")
+    c.must("cluster", "rotate", "--finish")
+    c.must("cluster", "rotate")  # the new key has taken over the approvals
     return named != ["loot", "by-command", "by-http"] or "loot" not in approved, f"rotate names {named}"
