@@ -13,8 +13,8 @@ Found by a model that read the code.
 
 **Not chosen.** A list beside the key is lost where only the key is copied or restored. A list in the certificate would grow every handshake.
 
-**Left.** An approval stays valid until the next rotation changes the key. So someone with the token and an old copy of the folder can bring back, unnoticed, a token or root that was approved and removed since the last rotation. That is by reading, and takes a client of their own. Drains, racks and memory give no access, and need no approval.
+**Left.** An approval stays valid until the next rotation changes the key. So someone with the token and an old copy of the folder can bring back, unnoticed, a token or root that was approved and removed since the last rotation. That takes a client of their own. Drains, racks and memory give no access, and need no approval.
 
-**Tests.** The cases `stolen-tokens-edit-outlasts-rotation` and `stolen-tokens-root-outlasts-rotation`.
+**Tests.** The cases `stolen-tokens-edit-outlasts-rotation` and `stolen-tokens-root-outlasts-rotation`. `KnownIssue.ARevokedTokenCannotBeBroughtBackWithItsOldApproval` is expected to fail.
 
 **Cost.** After tokens were created over HTTP, or the file was edited from a folder without the key, `rotate` needs one `sync --authority-key FILE` first. So does a cluster that an earlier release has changed. The bundle grows by 33 bytes a node, root or token.
