@@ -45,6 +45,13 @@ bool names(const CdxLine& posted, const CdxLine& stored) {
                                      (posted.is_understood() && is_same_capture(posted, stored))));
 }
 
+// Of an understood line. It is the same for those that `is_same_capture` takes for one.
+std::string capture_of(const CdxLine& line) {
+  if (auto record = record_of(line)) return std::move(*record);
+  const std::string text = as_answered(line);
+  return text.substr(text.find(' ', text.find(' ') + 1));
+}
+
 // The stored lines that a body names. The body must outlive it.
 class NamedCaptures {
  public:
@@ -60,9 +67,11 @@ class NamedCaptures {
     std::set<std::string> found;
     std::set<std::string_view> bad = not_postable_;
     size_t found_bytes = 0;
+    const std::function<void()> check = call_.watch_client();
     visit_stored(call_, starts, [&](const std::string& start, std::string_view text) {
       const CdxLine stored(trimmed(text, "\r"));
-      for (const std::string_view line : posted_.at(start)) {
+      check();
+      for (const std::string_view line : may_name(posted_.at(start), stored)) {
         if (const CdxLine posted(line); !is_bare(posted) && !names(posted, stored)) continue;
         bad.erase(line);
         if (found.emplace(text).second) found_bytes += text.size();
@@ -76,16 +85,36 @@ class NamedCaptures {
   }
 
  private:
+  // The posted lines of one start, which may be thousands, by hashes of what a stored line must have.
+  using Lines = std::set<std::pair<size_t, std::string_view>>;
+  static size_t hash(std::string_view text) { return std::hash<std::string_view>()(text); }
+
+  static std::vector<std::string_view> may_name(const Lines& posted, const CdxLine& stored) {
+    std::vector<size_t> hashes = {hash(""), hash(stored.text())};
+    if (stored.is_understood())
+      hashes.insert(hashes.end(), {hash(as_answered(stored)), hash(capture_of(stored))});
+    std::vector<std::string_view> lines;
+    for (const size_t wanted : hashes)
+      for (auto at = posted.lower_bound({wanted, ""}); at != posted.end() && at->first == wanted; ++at)
+        lines.push_back(at->second);
+    return lines;
+  }
+
+  void add_to(Lines& lines, const CdxLine& posted) const {
+    lines.emplace(hash(is_bare(posted) ? "" : posted.text()), posted.text());
+    if (posted.is_understood()) lines.emplace(hash(capture_of(posted)), posted.text());
+  }
+
   bool has_start(const CdxLine& posted) const { return keeps_keys_ && is_digits(posted.timestamp()); }
   bool is_bare(const CdxLine& posted) const {
     return has_start(posted) && trimmed(posted.text()).size() < start_of(posted).size();
   }
 
   void add(const CdxLine& posted) {
-    posted_[start_of(posted)].insert(posted.text());
+    add_to(posted_[start_of(posted)], posted);
     if (is_bare(posted) || (has_start(posted) && posted.is_understood())) return;
     try {
-      posted_[start_of(CdxLine(to_stored_capture(posted.text())))].insert(posted.text());
+      add_to(posted_[start_of(CdxLine(to_stored_capture(posted.text())))], posted);
     } catch (const Error&) {
       not_postable_.insert(posted.text());
     }
@@ -93,8 +122,8 @@ class NamedCaptures {
 
   const ApiCall& call_;
   bool keeps_keys_ = call_.target.text("recanonicalize") == "0";
-  std::map<std::string, std::set<std::string_view>> posted_;  // by the starts of the lines that they may name
-  std::set<std::string_view> not_postable_;                   // each must name a stored line
+  std::map<std::string, Lines> posted_;      // by the starts of the lines that they may name
+  std::set<std::string_view> not_postable_;  // each must name a stored line
 };
 
 }  // namespace
