@@ -9,10 +9,12 @@ A limit that a model took from the manual.
 **Fix.** A whole file is also due once it is a minute old and every kept version has removed any key above it. Such a *purge* does not wait for an idle node. The age is the file's own, so it outlasts restarts.
 Purges take at most a fiftieth of a node's time, after a first minute's worth, and the oldest files go first. So steady `/delete`s cannot have a node rewrite its files all day, and merges of deltas go on while purges wait.
 
+A key that a small job added shares a *bundle* with that job's deltas for other ranges, and stayed for as long as any of those. So once a minute a node gives the members of a bundle that has lost one a new file.
+
 The first fix bounded that cost by waiting until the file was a week old. Removed keys then stayed for a week or two, however little their rewrite would have cost.
 
 **What is left.** The keys stay longer if the kept versions rest on different merges of the same deltas, until the next version, since rewriting each would store the range twice.
 
-**Test.** The cases `removed-keys-stay-on-disk` and `removed-keys-stay-for-good`, and `compaction_test.cpp`.
+**Test.** The cases `removed-keys-stay-on-disk`, `removed-keys-stay-for-good` and `removed-key-stays-in-bundle`, and `compaction_test.cpp`.
 
 **Cost.** A range that loses keys every night is rewritten every night, in the background and without traffic. After the upgrade, each older range with removed keys is rewritten once. Not timed.

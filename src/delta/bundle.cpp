@@ -162,6 +162,16 @@ std::unique_ptr<Medium> open_member(File file, uint64_t id) {
   fail(Fault::kCorrupt, "{} does not hold the keys that its name stands for", medium->path().string());
 }
 
+std::vector<uint64_t> member_ids(File file) {
+  const TailedMedium medium(medium_of(std::move(file)));
+  const RecordFile bundle(medium);
+  if (bundle.footer().slots[list_of(Section::kMetadata)] > 0) return {};
+  const std::string record = bundle.record(list_of(Section::kParts), 0);
+  std::vector<uint64_t> ids;
+  for (ByteReader list(record); !list.done();) ids.push_back(take_record<std::array<uint64_t, 2>>(list)[0]);
+  return ids;
+}
+
 std::unique_ptr<Medium> medium_within(std::shared_ptr<const Medium> whole, Extent extent) {
   return std::make_unique<PartMedium>(std::move(whole), std::array<Extent, 3>{extent});
 }

@@ -31,6 +31,8 @@ std::vector<uint64_t> write_bundle(std::map<uint64_t, Member>& members, File out
 // Throws kCorrupt.
 constexpr uint64_t kHeldTailBytes = 4 << 10;
 std::unique_ptr<Medium> open_member(File file, uint64_t id);
+// Those of a bundle, or none.
+std::vector<uint64_t> member_ids(File file);
 
 // For a key file that is a stretch of something larger.
 std::unique_ptr<Medium> medium_within(std::shared_ptr<const Medium> whole, Extent extent);

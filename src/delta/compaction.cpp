@@ -28,11 +28,9 @@ size_t first_to_pay(Layers stack, uint64_t times = 1) {
   return stack.size();
 }
 
-// The lowest delta that removes any key, or the stack's size. A new base waits a little, so that one rewrite
-// serves a burst of removals.
+// The lowest delta that removes any key, or the stack's size. A new base waits a little.
 size_t first_removal(Layers stack) {
-  constexpr int64_t kLeastAgeMs = 60'000;
-  for (size_t at = 1; at < stack.size() && stack[0].age_ms >= hastened(kLeastAgeMs); ++at) {
+  for (size_t at = 1; at < stack.size() && stack[0].age_ms >= hastened(kPurgeDelayMs); ++at) {
     if (removed_keys(stack, at) > 0) return at;
   }
   return stack.size();

@@ -33,6 +33,9 @@ using LayerStack = std::vector<LayerFigures>;
 // times as many keys as the next one up. With `at_any_size`, all that may be merged are due.
 size_t deltas_to_merge(std::span<const LayerFigures> stack, bool at_any_size = false);
 
+// Removed keys may stay on the disk for this long, so that one rewrite serves a burst of removals.
+constexpr int64_t kPurgeDelayMs = 60'000;
+
 struct Compaction {
   FileKey layer;
   bool flattens = false;   // or else merges

@@ -1,6 +1,5 @@
 #include "node/owner/compactor.h"
 
-#include "base/haste.h"
 #include "base/log.h"
 #include "delta/bundle.h"
 #include "delta/merge_deltas.h"
@@ -8,6 +7,8 @@
 
 namespace prefixsort {
 namespace {
+
+constexpr int64_t kPurgeShare = 50;  // of a node's time
 
 // Each compaction holds several keys of every layer, so they take turns. A commit's goes first.
 std::mutex one_at_a_time;
@@ -127,6 +128,39 @@ void merge_layers(Store& store, const FileKey& top, bool at_any_size, MergedDelt
   small->add(name, Member::of(std::move(merged)));
 }
 
+// A bundle keeps the bytes of members that have gone, which may be removed keys. So the rest get a new one.
+// Returns whether all that has succeeded.
+bool renew_thinned_bundles(Store& store) {
+  using Bundle = std::tuple<uint64_t, Ids, uint64_t>;  // its job, members and size
+  std::map<Bundle, std::vector<pb::FileName>> bundles;
+  bool has_failed = false;
+  for (const FileKey& key : store.bundled()) {
+    has_failed |= !attempt([&] {
+      const pb::FileName name = as_kind(to_name(key), pb::KIND_LAYER);
+      File file = store.open(name);
+      const uint64_t bytes = file.size();
+      bundles[{name.job(), member_ids(std::move(file)), bytes}].push_back(name);
+    });
+  }
+  for (const auto& [bundle, names] : bundles) {
+    if (names.size() >= std::get<Ids>(bundle).size()) continue;
+    const std::lock_guard turn(one_at_a_time);
+    MergedDeltas renewed(store);
+    for (const pb::FileName& name : names) {
+      has_failed |= !attempt([&] {
+        renewed.add(name, store.check_on_failure(name, [&] {
+          const std::unique_ptr<Medium> member = store.open_keys(name);
+          std::string bytes(member->size(), '\0');
+          member->read_at(0, bytes.data(), bytes.size());
+          return Member::of(std::move(bytes));
+        }));
+      });
+    }
+    has_failed |= !renewed.flush();
+  }
+  return !has_failed;
+}
+
 }  // namespace
 
 void merge_with_small_layers(Store& store, Member& delta) {
@@ -185,12 +219,20 @@ void Compactor::step() {
 
 // Removals that never end would otherwise have the node rewrite its files all day.
 void Compactor::pace_purges(int64_t took_ms) {
-  constexpr int64_t kShare = 50;
   constexpr int64_t kBurstMs = 60'000;
-  next_purge_ms_ = std::max(next_purge_ms_, steady_ms() - (kShare * kBurstMs)) + (kShare * took_ms);
+  next_purge_ms_ = std::max(next_purge_ms_, steady_ms() - (kPurgeShare * kBurstMs)) + (kPurgeShare * took_ms);
+}
+
+void Compactor::sweep_bundles() {
+  const uint64_t version = node_.store.version();
+  const int64_t began_ms = steady_ms();
+  if (version == swept_version_ || began_ms < next_sweep_ms_) return;
+  if (renew_thinned_bundles(node_.store)) swept_version_ = version;
+  next_sweep_ms_ = steady_ms() + std::max(hastened(kPurgeDelayMs), kPurgeShare * (steady_ms() - began_ms));
 }
 
 bool Compactor::pass() {
+  sweep_bundles();
   const uint64_t version = node_.store.version();
   if ((version == seen_version_ && steady_ms() < retry_ms_) || steady_ms() < next_plan_ms_) return false;
   const int64_t began_ms = steady_ms();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/haste.h"
 #include "base/workers.h"
 #include "node/context.h"
 
@@ -25,6 +26,7 @@ class Compactor {
   // Returns whether it should be followed by another at once.
   bool pass();
   void pace_purges(int64_t took_ms);
+  void sweep_bundles();
 
   NodeContext& node_;
   std::atomic<bool> running_ = false;
@@ -32,6 +34,8 @@ class Compactor {
   unsigned failed_passes_ = 0;  // in a row
   int64_t retry_ms_ = INT64_MAX;
   int64_t next_purge_ms_ = INT64_MIN;
+  uint64_t swept_version_ = 0;
+  int64_t next_sweep_ms_ = steady_ms() + hastened(kPurgeDelayMs);
   int64_t next_plan_ms_ = 0;              // so that planning takes at most a twentieth of a core
   Workers worker_{1, kJobNiceness + 10};  // as the updates, whose deltas it must keep up with
 };

@@ -408,6 +408,15 @@ std::vector<FileKey> Store::bases() const {
   return bases;
 }
 
+std::vector<FileKey> Store::bundled() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<FileKey> deltas;
+  for (const auto& [key, stored] : files_) {
+    if (stored.is_readable && stored.parent() && stored.others_bytes > 0) deltas.push_back(key);
+  }
+  return deltas;
+}
+
 std::vector<LayerStack> Store::stacks_on(const FileKey& base) const {
   const std::lock_guard lock(mutex_);
   std::vector<LayerStack> stacks;

@@ -101,6 +101,7 @@ class Store {
   // included.
   std::vector<FileKey> bases() const;
   std::vector<LayerStack> stacks_on(const FileKey& base) const;
+  std::vector<FileKey> bundled() const;  // the readable deltas that share a file
 
   bool has_any(uint64_t job) const;
   std::vector<pb::FileName> names() const;
