@@ -60,6 +60,15 @@ uint64_t FileIndex::bytes_of_copy(NodeId node, const pb::FileName& name) const {
   return bytes;
 }
 
+std::optional<FileKey> FileIndex::bottom_of(NodeId node, const pb::FileName& name) const {
+  const Files& held = files(node);
+  std::optional<FileKey> bottom;
+  for (auto layer = held.find(to_key(name)); layer != held.end(); layer = parent_of(held, layer->first))
+    bottom = layer->first;
+  if (bottom) std::get<pb::Kind>(*bottom) = name.kind();  // it may be listed as a layer at any time
+  return bottom;
+}
+
 bool FileIndex::shares_layers(NodeId node, const pb::FileName& name, NodeId other) const {
   const Files& held = files(node);
   for (auto layer = held.find(to_key(name)); layer != held.end(); layer = parent_of(held, layer->first)) {

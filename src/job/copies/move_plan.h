@@ -18,6 +18,9 @@ struct Move {
   NodeId from = kNoNode;
   NodeId to = kNoNode;
   std::vector<pb::FileName> files;  // parents first
+  // In the second round: how many of those the first has brought, and the whole file on `from`.
+  size_t arrived = 0;
+  FileKey bottom{};
 };
 
 struct MovePlan {

@@ -1,6 +1,7 @@
 #include "job/copies/rebalancer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "job/scheduling/safety.h"
 #include "protocol/timing.h"
@@ -17,6 +18,7 @@ void Rebalancer::advance(bool may_start) {
   if (!at_rest()) next_plan_ms_ = world_.now_ms + kMoveDelayMs;
   // Not as each outcome comes: no copy is given up before the leader has read all news of lost nodes.
   for (const auto& next_step : std::exchange(next_steps_, {})) next_step();
+  begin_second_rounds();
   yield_to_jobs();
   if (!may_start || planned_world_ != world_.version) waiting_.clear();
   if (may_start && world_.now_ms >= next_plan_ms_) plan();
@@ -70,7 +72,11 @@ void Rebalancer::plan() {
 bool Rebalancer::start(const Move& move) {
   if (moves_[move.from] >= kMovesPerNode || moves_[move.to] >= kMovesPerNode) return false;
   if (rests_.contains(move.to) && rests_[move.to].until_ms != 0) return true;
+  // Appends may have replaced some since the plan.
+  const auto is_there = [&](const auto& name) { return index_.files(move.from).contains(to_key(name)); };
+  if (!std::ranges::all_of(move.files, is_there)) return true;
   for (const NodeId node : {move.from, move.to}) ++moves_[node];
+  payers_.insert(move.job);
   for (const pb::FileName& name : move.files) in_transit_.insert(to_key(name));
   step(move, 0, false);
   return true;
@@ -100,7 +106,7 @@ void Rebalancer::step(const Move& move, size_t copied, bool failed) {
   }
   // Both ends have just read theirs.
   std::vector<PlacedFile> staying;
-  for (const pb::FileName& name : move.files) {
+  for (const pb::FileName& name : move.files | std::views::drop(move.arrived)) {
     for (const NodeId node : index_.holders(name)) {
       if (node != move.from && node != move.to && world_.keeps(node)) staying.push_back({node, name});
     }
@@ -111,7 +117,7 @@ void Rebalancer::step(const Move& move, size_t copied, bool failed) {
 // Has the next copy read, or ends the move.
 void Rebalancer::check(const Move& move, std::vector<PlacedFile> unchecked) {
   if (!stands(move)) return end(move, move.to);
-  if (unchecked.empty()) return end(move, move.from);
+  if (unchecked.empty()) return move.arrived == 0 ? hand_over(move) : end(move, move.from);
   NodeCommand command{.node = unchecked.back().node, .counter = copy_counter(unchecked.back().name)};
   *command.request.mutable_check_files()->add_names() = unchecked.back().name;
   unchecked.pop_back();
@@ -126,7 +132,52 @@ void Rebalancer::check(const Move& move, std::vector<PlacedFile> unchecked) {
   tables_.run(move.job, std::move(command));
 }
 
+void Rebalancer::hand_over(const Move& move) {
+  const std::optional<FileKey> bottom = index_.bottom_of(move.from, move.files.back());
+  if (!bottom || handovers_.contains({move.from, *bottom})) return end(move, move.from);
+  Move second = move;
+  second.arrived = move.files.size();
+  second.bottom = *bottom;
+  handovers_[{move.from, *bottom}] = {move.to, std::move(second), tables_.appends(move.job)};
+}
+
+void Rebalancer::begin_second_rounds() {
+  std::vector<Move> due;
+  for (auto& [place, handover] : handovers_) {
+    if (!handover.waiting) continue;
+    if (stands(*handover.waiting) &&
+        std::ranges::any_of(tables_.appends(handover.waiting->job),
+                            [&](uint64_t job) { return handover.appends.contains(job); }))
+      continue;
+    due.push_back(std::move(*handover.waiting));
+    handover.waiting.reset();
+  }
+  for (Move& move : due) {
+    for (const pb::FileName& name :
+         stands(move) ? tables_.later_files(move.job) : std::vector<pb::FileName>()) {
+      if (index_.bottom_of(move.from, name) == move.bottom && !index_.files(move.to).contains(to_key(name)) &&
+          in_transit_.insert(to_key(name)).second)
+        move.files.push_back(name);
+    }
+    step(move, move.arrived, false);
+  }
+}
+
+NodeId Rebalancer::heir_of(NodeId holder, const pb::FileName& segment) const {
+  const std::optional<FileKey> bottom = handovers_.empty() ? std::nullopt : index_.bottom_of(holder, segment);
+  const auto found = bottom ? handovers_.find({holder, *bottom}) : handovers_.end();
+  if (found == handovers_.end() || !world_.keeps(found->second.heir)) return kNoNode;
+  const NodeId heir = found->second.heir;
+  // If the holder that stays has rewritten the range since, an append would wait for a whole copy.
+  const auto stays = [&](NodeId node) {
+    return node != holder && node != heir && world_.keeps(node) && world_.copy_sets.apart(node, heir) &&
+           (index_.files(heir).contains(to_key(segment)) || index_.shares_layers(node, segment, heir));
+  };
+  return std::ranges::any_of(index_.holders(segment), stays) ? heir : kNoNode;
+}
+
 void Rebalancer::end(const Move& move, NodeId giver) {
+  if (move.arrived > 0) handovers_.erase({move.from, move.bottom});
   std::vector<PlacedFile> spare;  // only those that two other machines have
   for (const pb::FileName& name : move.files) {
     in_transit_.erase(to_key(name));
@@ -136,6 +187,7 @@ void Rebalancer::end(const Move& move, NodeId giver) {
   }
   if (!spare.empty()) tables_.remove(move.job, spare);
   for (const NodeId node : {move.from, move.to}) --moves_[node];
+  payers_.erase(payers_.find(move.job));
   has_room_ = true;
 }
 

@@ -20,6 +20,8 @@ struct Base {
   // takes a base that has been mirrored, since a spread range's runs go with its version.
   bool counts_leaving_holders = false;
   const FileIndex* files = nullptr;
+  // The node that a holder's copy of the segment is moving to, or kNoNode. See job/copies/rebalancer.h.
+  std::function<NodeId(NodeId, const pb::FileName&)> heir_of = [](NodeId, const auto&) { return kNoNode; };
 
   // The ranges with keys that a range of tonight's overlaps. There is one, unless the plan joins them.
   struct Overlap {

@@ -107,6 +107,7 @@ class Scheduler {
   void list_updates();
   void update_by_heads(uint32_t number);
   const std::vector<NodeId>& base_holders(uint32_t number) const;
+  NodeId heir_of(NodeId holder, uint32_t number) const;
   NodeId base_partner(uint32_t number, NodeId owner) const;
   bool is_leaving_partner(NodeId node, uint32_t number, NodeId owner) const;
   bool has_leaving_partner(uint32_t number, uint64_t attempt) const;

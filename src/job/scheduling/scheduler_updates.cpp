@@ -50,11 +50,19 @@ const std::vector<NodeId>& Scheduler::base_holders(uint32_t number) const {
   return base && job_.base ? job_.base->version.holders(base->range) : kNoHolders;
 }
 
+// A move is not worth a second failure.
+NodeId Scheduler::heir_of(NodeId holder, uint32_t number) const {
+  const std::optional<Base::Overlap>& base = ranges_[number].base;
+  if (!base || !job_.base || job_.disturbed) return kNoNode;
+  return job_.base->heir_of(holder, job_.base->version.file(base->range));
+}
+
 NodeId Scheduler::base_partner(uint32_t number, NodeId owner) const {
   NodeId best = kNoNode;
   for (const NodeId node : base_holders(number)) {
     if (job_.world.keeps(node) && job_.world.machine(node) != job_.world.machine(owner) &&
-        job_.picker.rested(node) && !job_.world.copy_sets.apart(owner, best))
+        job_.picker.rested(node) && !job_.world.copy_sets.apart(owner, best) &&
+        heir_of(node, number) == kNoNode)
       best = node;
   }
   // Appends that always went to the leaving holder would stay a step ahead of the repair for ever.
@@ -183,6 +191,10 @@ bool Scheduler::awaits_base_copy(const Range& range) {
 // Where a finished delta's second copy goes, or kNoNode if it must wait for its base's repair.
 NodeId Scheduler::delta_target(uint32_t number, NodeId owner) {
   if (const NodeId partner = base_partner(number, owner); partner != kNoNode) return partner;
+  for (const NodeId holder : base_holders(number)) {
+    const NodeId heir = heir_of(holder, number);
+    if (heir != kNoNode && job_.world.machine(heir) != job_.world.machine(owner)) return heir;
+  }
   if (const std::optional<Base::Overlap>& base = ranges_[number].base; base && job_.base) {
     const NodeId coming = job_.base->coming_holder(base->range, owner, job_.world);
     if (coming != kNoNode && job_.picker.rested(coming)) return coming;
@@ -218,6 +230,8 @@ void Scheduler::list_updates() {
     std::vector<NodeId> holders = base_holders(queue_[turn]);
     std::erase_if(holders, [&](NodeId node) { return !may_own(node) || !job_.picker.reaches_all(node); });
     if (holders.size() > 1) std::erase(holders, range.failed_on);
+    const auto stays = [&](NodeId node) { return heir_of(node, queue_[turn]) == kNoNode; };
+    if (std::ranges::any_of(holders, stays)) std::erase_if(holders, std::not_fn(stays));
     if (holders.empty()) {
       range.updates = false;
       pending_.insert(pending_updates_.extract(turn));

@@ -36,7 +36,8 @@ std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const 
               [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); },
               [&tables, job = record.base_job()](size_t range) { tables.hurry(job, range); },
               is_live_edit(record) && tables.mirror_state(version.record) == pb::MIRROR_STATE_DONE,
-              &context.files};
+              &context.files,
+              std::bind_front(&TableManager::heir_of, &tables)};
 }
 
 JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,

@@ -65,10 +65,7 @@ TableManager::TableManager(LeaderContext& context)
     : context_(context),
       rebalancer_(context.world, context.files,
                   {.live_files = [this] { return live_files(); },
-                   .is_in_use =
-                       [this](uint64_t job) {
-                         return jobs_.read.contains(job) || jobs_.open.contains(job) || !has(job);
-                       },
+                   .is_in_use = std::bind_front(&TableManager::bars_moves, this),
                    .run =
                        [this](uint64_t job, NodeCommand command) {
                          if (has(job)) kept(job).recount_due = true;
@@ -79,6 +76,15 @@ TableManager::TableManager(LeaderContext& context)
                        [this] {
                          return std::ranges::all_of(
                              kept_, [](auto& one) { return one.second.repairer.health().not_apart == 0; });
+                       },
+                   .appends = std::bind_front(&TableManager::jobs_building_on, this),
+                   .later_files =
+                       [this](uint64_t job) {
+                         std::vector<pb::FileName> names;
+                         const StoredVersion* later = edited_since(job);
+                         for (size_t range = 0; later != nullptr && range < later->items(); ++range)
+                           names.push_back(later->file(range));
+                         return names;
                        }}) {
   for (const auto& [job, record] : context.records.jobs()) {
     if (record.state() == pb::JOB_LOADING) pin(job);
@@ -203,6 +209,9 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
     }
   }
   finish_shared_work(needed, now_ms);
+  for (const uint64_t job : rebalancer_.payers()) {
+    if (edited_since(job) != nullptr) needed.insert(job);
+  }
   salvage_layers();
   // Clearing away calls every node, and should not hold up a last count that a client waits for.
   const bool is_counting = std::ranges::any_of(jobs_.open, [&](uint64_t job) {
@@ -291,6 +300,35 @@ LiveFiles TableManager::live_files() {
   return live;
 }
 
+// The current version of the job's table, if that is another one, and a live edit has made it.
+const StoredVersion* TableManager::edited_since(uint64_t job) {
+  if (!has(job) || !repairer(job).subject().is_table()) return nullptr;
+  const auto table = context_.records.tables().find(context_.records.job(job).spec().table());
+  const uint64_t current =
+      table == context_.records.tables().end() ? 0 : current_version(table->second).job();
+  if (current == 0 || current == job || !is_live_edit(context_.records.job(current))) return nullptr;
+  return &repairer(current).subject();
+}
+
+// On any version of its table.
+std::set<uint64_t> TableManager::jobs_building_on(uint64_t job) const {
+  std::set<uint64_t> jobs;
+  for (const uint64_t open : jobs_.open) {
+    const pb::JobRecord& other = context_.records.job(open);
+    if (other.base_job() != 0 && other.spec().table() == context_.records.job(job).spec().table())
+      jobs.insert(open);
+  }
+  return jobs;
+}
+
+// Live edits never end, so moves go on beside them.
+bool TableManager::bars_moves(uint64_t job) {
+  if (!has(job) || jobs_.open.contains(job)) return true;
+  if (!repairer(job).subject().is_table()) return jobs_.read.contains(job);
+  return std::ranges::any_of(jobs_building_on(job),
+                             [&](uint64_t other) { return !is_live_edit(context_.records.job(other)); });
+}
+
 void TableManager::rebalance(int64_t now_ms, bool settled) {
   if (is_repairing_ || !settled) disturbed_ms_ = now_ms;
   // Appends never end, so moves do not wait for them.
@@ -299,7 +337,9 @@ void TableManager::rebalance(int64_t now_ms, bool settled) {
   const bool has_jobs = now_ms - last_job_ms_ < hastened(kMoveDelayMs);
   if (!has_jobs || last_without_jobs_ms_ == 0) last_without_jobs_ms_ = now_ms;
   const bool yields = has_jobs && now_ms - last_without_jobs_ms_ < hastened(kYieldToJobsMs);
+  const size_t moves = rebalancer_.payers().size();
   rebalancer_.advance(!yields && now_ms - disturbed_ms_ >= hastened(kMoveDelayMs) && !recording_);
+  has_work_ |= rebalancer_.payers().size() != moves;  // a move keeps files from being cleared away
 }
 
 // The current version has the links first. An older one waits while a later one is being repaired, and its
@@ -595,6 +635,10 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     const auto shared = shared_segments_.find(job);
     std::erase_if(garbage, [&](const PlacedFile& file) {
       if (file.name.kind() != pb::KIND_SEGMENT) return at_risk;
+      if (rebalancer_.in_transit().contains(to_key(file.name))) {
+        swept_.erase(job);
+        return true;
+      }
       return shared != shared_segments_.end() && shared->second.contains(file.name.id());
     });
     if (garbage.empty()) continue;

@@ -45,6 +45,9 @@ class TableManager {
   ReplicaRepairer& repairer(uint64_t job) { return kept(job).repairer; }
   // An append waits for a second copy of this range of the job's version.
   void hurry(uint64_t job, size_t range) { has_work_ |= repairer(job).hurry(range); }
+  NodeId heir_of(NodeId holder, const pb::FileName& segment) const {
+    return rebalancer_.heir_of(holder, segment);
+  }
   void check_version(uint64_t job) const;  // throws kMissing unless the job's is kept
   bool has(uint64_t job) const { return kept_.contains(job); }
   // What this open job was given, and will need: its upload and lists, its datasets and its base.
@@ -92,6 +95,9 @@ class TableManager {
   void tend_all(int64_t now_ms, bool settled);
   void rebalance(int64_t now_ms, bool settled);
   LiveFiles live_files();
+  const StoredVersion* edited_since(uint64_t job);
+  std::set<uint64_t> jobs_building_on(uint64_t job) const;
+  bool bars_moves(uint64_t job);
   void drop_old_versions();
   void clear_away(const std::set<uint64_t>& needed);
   std::set<uint64_t> jobs_shared_at_risk();
