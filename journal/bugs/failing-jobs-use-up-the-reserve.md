@@ -8,7 +8,7 @@ Found by reading, by a model, as what was left of [takedown-on-full-disks-stops-
 
 **Fix.** A job's first record is checked too, so loads, uploads and appends are refused as well once half of the reserve is used. A small record goes by the keepers' last answers while those show room, so a job costs no further call.
 
-**Left.** A disk that fills in the milliseconds between a large takedown's check and its write is still missed. That was not shown; `takedown-as-disks-fill` holds.
+**A suspicion that did not hold.** A disk that fills between a large takedown's check and its write seemed able to lose its reserve. But each piece of 128 KiB is checked. The case `disks-fill-under-takedown` fills all disks in the middle of one, and holds with no fix.
 
 **Test.** The case `failing-jobs-use-up-the-reserve`.
 

@@ -16,11 +16,11 @@ Each keeper's answer says how much room it has: the free space, and up to 2 MiB 
 
 The first fix went by the keepers' last answers, which are a second old or more. On a loaded machine, `takedown-fits-on-no-keeper` showed the bug again. The leader now asks them afresh for each takedown.
 
-**What is left.** A disk that fills between that answer and the write is missed, since the room is not set aside. Jobs are now [checked too](failing-jobs-use-up-the-reserve.md).
+**What is left.** A disk that fills between that answer and the write is missed, since the room is not set aside. But a large takedown is written in pieces of 128 KiB, each after its own answer, so that costs the reserve of 4 MiB one piece. Jobs are now [checked too](failing-jobs-use-up-the-reserve.md).
 
 ## Tests
 
-The cases `takedown-on-full-disks-stops-cluster`, `takedown-fits-on-no-keeper` and `takedown-as-disks-fill`.
+The cases `takedown-on-full-disks-stops-cluster`, `takedown-fits-on-no-keeper`, `takedown-as-disks-fill` and `disks-fill-under-takedown`.
 
 ## Cost
 
