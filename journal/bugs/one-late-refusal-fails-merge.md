@@ -13,9 +13,17 @@ At first only the first refusal was capped, and a tester showed the same with a 
 
 **Tests.** The cases `one-late-refusal-fails-merge` and `one-late-refusal-fails-drain` (a tester saw `cluster drain` fail in the same way, 2 of 2), and `OneLateRefusalEndsNoWait` in `replica_repairer_test.cpp`.
 
-**Open again.** In one of three full runs after the fixes since 0.8.0, a task of the merge failed on the full disk, and the merge had not ended 60 s later. The cause has not been found, and may be one of those fixes.
+## The merge also stalled
 
-Run on its own, four at a time, the case stalled in 5 runs of 12. In the one log that was read, a single task of the merge failed on the full node, as it wrote a spill file, and no node logged anything afterwards.
-The guess that this attempt had used up the byte bound was right. In 1 run of 15, with the job's status read at the stall, it was "waiting: the bound on sorting bytes cannot pay for work that must be done again".
-The range was being sorted anew on the node whose disk then filled, and the budget would not pay to move it a second time. The keys' D is 19 MB, so by reading the true bound has room, and the job has proven too little of it.
-Having the holders prove more when a merge is stuck, as the planner does before it starts, was not built.
+In 5 runs of 12, a task of the merge failed on the full disk, and the merge then waited: "the bound on sorting bytes cannot pay for work that must be done again".
+
+**Cause.** The merge moves the table's one large range, which costs 18 MB of a bound of 39 MB. If the owner's disk refused it, the next attempt was prepaid, and asked for half as much again each time that it ran out. The leader granted all or nothing.
+So with 32.6 MB sent, the owner asked for some 7 MB, which the bound lacked, while it needed 3.5 MB, which the bound had.
+
+An earlier guess, that the job had proven too little of D, was wrong: the base's report proves nearly all of it.
+
+**Fix.** If no other attempt can earn the rest, the leader grants half of what is left, as long as that is a 32nd of the request. Updates keep their own way out, which is to go by heads.
+
+**Test.** The case `repeated-range-is-refused-its-last-bytes`, which showed it in each run.
+
+**Cost.** The answer to a request for funds now names the bytes granted.

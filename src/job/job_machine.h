@@ -16,7 +16,7 @@ class JobMachine {
   explicit JobMachine(JobSetting& job) : job_(job) {}
 
   // For an owner that asks for more allowance.
-  bool extend(uint64_t attempt, uint64_t bytes) { return scheduler_ && scheduler_->extend(attempt, bytes); }
+  uint64_t extend(const pb::AskFunds& ask) { return scheduler_ ? scheduler_->extend(ask) : 0; }
   void advance();
 
   // What the machine wants of its driver, as of the last `advance`.

@@ -143,10 +143,10 @@ bool SimulatedNodes::fetch_heads(const Shared& task) {
     request.mutable_ask_funds()->set_attempt(task->id);
     request.mutable_ask_funds()->set_bytes(bytes - task->granted_bytes);
     task->asking = true;
-    call_leader(*task, request, task, [asker = std::weak_ptr(task), bytes](const Reply& reply) {
+    call_leader(*task, request, task, [asker = std::weak_ptr(task)](const Reply& reply) {
       const Shared waiting = asker.lock();
       if (waiting) waiting->asking = false;
-      if (waiting && !reply.error) waiting->granted_bytes = bytes;
+      if (waiting && !reply.error) waiting->granted_bytes += parse<pb::AskFunds>(reply.body).bytes();
     });
     return false;
   }

@@ -429,16 +429,23 @@ void Scheduler::hand_out(const SourceSet& source_set) {
   }
 }
 
-bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
-  const auto work = std::ranges::find(work_, attempt, &Work::attempt);
-  if (work == work_.end()) return false;
+uint64_t Scheduler::extend(const pb::AskFunds& ask) {
+  const auto work = std::ranges::find(work_, ask.attempt(), &Work::attempt);
+  if (work == work_.end()) return 0;
+  const auto is_stuck = [&](const Work& one) { return !one.is_attempt || one.starved || &one == &*work; };
+  // What it asks for is a guess. If no other attempt will earn the rest, half of what is left may do.
+  uint64_t bytes = ask.bytes();
+  const uint64_t least_bytes = std::max<uint64_t>(16 << 10, bytes / 32);
+  if (const int64_t left_bytes = job_.budget.spendable_bytes();
+      !work->updates && std::cmp_greater(bytes, left_bytes) &&
+      std::cmp_greater_equal(left_bytes / 2, least_bytes) && std::ranges::all_of(work_, is_stuck))
+    bytes = static_cast<uint64_t>(left_bytes / 2);
   // A race is not worth the last of the budget.
   const bool needed = ranges_[work->range].work.front() == &*work;
   const bool paid = (!work->updates || may_spend_on_update(bytes)) &&
-                    (needed || job_.budget.can_spare(bytes)) && job_.budget.extend(attempt, bytes);
+                    (needed || job_.budget.can_spare(bytes)) && job_.budget.extend(ask.attempt(), bytes);
   work->starved = !paid;
   // If no other attempt can earn it the rest, the range's own keys can still pay for their heads.
-  const auto is_stuck = [](const Work& one) { return !one.is_attempt || one.starved; };
   if (work->updates && !paid && !work->called_off &&
       (ranges_[work->range].by_heads || std::ranges::all_of(work_, is_stuck))) {
     update_by_heads(work->range);
@@ -446,7 +453,7 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
     call_off(*work);
   }
   job_.short_of_bytes |= needed && !paid;
-  return paid;
+  return paid ? bytes : 0;
 }
 
 std::string Scheduler::obstacle() const {

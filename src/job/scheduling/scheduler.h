@@ -25,8 +25,8 @@ class Scheduler {
   void resume(const OwnedAttempt& found);
   // Stops the attempts that still need the origin.
   void stop_waiting_for(NodeId origin);
-  // An owner has run out of allowance. Returns whether it gets this much more.
-  bool extend(uint64_t attempt, uint64_t bytes);
+  // An owner has run out of allowance. Returns how much more it gets.
+  uint64_t extend(const pb::AskFunds& ask);
   // Why no range can move just now, or nothing if some can.
   std::string obstacle() const;
   // The last node whose disk has kept it from serving a slice, or kNoNode.

@@ -40,9 +40,10 @@ void JobRun::go_on() {
   survey_.advance();
   askers_.remove_if([&](const Asker& asker) {
     if (asker.call->from.node != context_.host.self && asker.call->connection.expired()) return true;
-    const bool paid = machine_.extend(asker.request.attempt(), asker.request.bytes());
-    if (paid) asker.call->answer({});
-    return paid;
+    pb::AskFunds granted;
+    granted.set_bytes(machine_.extend(asker.request));
+    if (granted.bytes() > 0) asker.call->answer(granted.SerializeAsString());
+    return granted.bytes() > 0;
   });
   machine_.advance();
   if (machine_.source_set() && !record_.spec().removals_digest().empty() && !report_.has_source_matches()) {
@@ -275,8 +276,7 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   context_.records.write(change, job_.charge());
   context_.host.log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
   // Its runs are no copy, so they can go with the last count, and one report has the bytes of both.
-  if (state == pb::JOB_COMMITTED && uses_base())
-    context_.inventories.remove(job_.tables.repairer(record_.id()).take_garbage(), closing_charge());
+  if (state == pb::JOB_COMMITTED && uses_base()) job_.tables.remove_garbage(record_.id(), closing_charge());
   next_count_ms_ = context_.host.steady_ms();
   last_count_ms_ = next_count_ms_ + (2 * silence_limit_ms(record_.nodes()));
   count_finally(next_count_ms_);

@@ -139,12 +139,21 @@ std::vector<ReplicaRepairer*> TableManager::inputs_of(const pb::JobRecord& job) 
   return inputs;
 }
 
-void TableManager::remove(uint64_t job, const std::vector<PlacedFile>& files) {
+// Every deletion passes through here.
+std::vector<PlacedFile> TableManager::allowed_of(const std::vector<PlacedFile>& files) {
   DeletionGuard guard(context_.world, context_.files, files);
   for (auto& [version, entry] : kept_) guard.spare_for(entry.repairer);
   for (const FileKey& file : guard.spared())
     context_.host.log("deletion_refused", "{} would be left with too few copies", describe(to_name(file)));
-  context_.inventories.remove(guard.allowed(), clearing_charge(context_.records.job(job)));
+  return guard.allowed();
+}
+
+void TableManager::remove(uint64_t job, const std::vector<PlacedFile>& files) {
+  context_.inventories.remove(allowed_of(files), clearing_charge(context_.records.job(job)));
+}
+
+void TableManager::remove_garbage(uint64_t job, Charge charge) {
+  context_.inventories.remove(allowed_of(repairer(job).take_garbage(rebalancer_.in_transit())), charge);
 }
 
 void TableManager::advance(int64_t now_ms, Jobs jobs) {

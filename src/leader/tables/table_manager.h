@@ -48,6 +48,8 @@ class TableManager {
   NodeId heir_of(NodeId holder, const pb::FileName& segment) const {
     return rebalancer_.heir_of(holder, segment);
   }
+  // What the version can spare at once.
+  void remove_garbage(uint64_t job, Charge charge);
   void check_version(uint64_t job) const;  // throws kMissing unless the job's is kept
   bool has(uint64_t job) const { return kept_.contains(job); }
   // What this open job was given, and will need: its upload and lists, its datasets and its base.
@@ -85,6 +87,7 @@ class TableManager {
   bool is_stored(uint64_t job) const;
   Kept* upload(uint64_t job);  // null unless the job is waiting or running, and has one
   void remove(uint64_t job, const std::vector<PlacedFile>& files);
+  std::vector<PlacedFile> allowed_of(const std::vector<PlacedFile>& files);
   void tend(Kept& entry, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
   void name_lost_files(Kept& entry);
   // The tables that have a range which cannot be read, each with the job of its latest such version.

@@ -274,7 +274,7 @@ void RemoteSlices::find_funds(int64_t now_ms) {
     if (asked->reply.error) {
       next_ask_ms_ = now_ms + (int64_t{200} << std::min(failed_asks_++, 7U));
     } else {
-      budget_.add(asked_bytes_ - call_bytes);
+      budget_.add(parse<pb::AskFunds>(asked->reply.body).bytes() - call_bytes);
       unpaid_ = false;
     }
     funds_.reset();
@@ -295,7 +295,7 @@ void RemoteSlices::find_funds(int64_t now_ms) {
   if (now_ms >= sound_ms_) sound_ms_ = INT64_MAX;
   pb::Request request;
   request.mutable_ask_funds()->set_attempt(task_.id());
-  request.mutable_ask_funds()->set_bytes(asked_bytes_ = budget_.wanted_bytes());
+  request.mutable_ask_funds()->set_bytes(budget_.wanted_bytes());
   funder_ = node_.commander;
   funds_.emplace(node_.network, [] {})
       .start(0, funder_, request, {{job_, Counter::kSort}, 0, Lane::kControl});

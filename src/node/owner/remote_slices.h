@@ -116,7 +116,6 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   // These are the attempt's own thread's.
   std::optional<Calls> funds_;  // while the leader has yet to answer
   NodeId funder_ = kNoNode;     // the leader that was asked
-  uint64_t asked_bytes_ = 0;
   int64_t starved_since_ms_ = 0;
   int64_t next_ask_ms_ = 0;
   unsigned failed_asks_ = 0;
