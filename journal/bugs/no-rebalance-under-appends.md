@@ -7,7 +7,10 @@ Found by a tester, a model.
 **Cause.** A move was given up once a job built on its version, or that version was replaced, and each append does both.
 
 **Fix.** A move goes on beside appends, and its files and its job stay until it ends. Once the files have arrived and the copy that stays has been checked, the target is the old holder's *heir*: appends put their deltas on the holder that stays, and send them to the heir.
-When the appends that began before that have ended, a second round copies what they left on the old holder, and only then is anything deleted. A commit is judged by the copies that exist, as before, and an append that has met any fault ignores heirs.
+When the appends that began before that have ended, a further round copies what they left on the old holder, until one finds nothing, and only then is anything deleted. A commit is judged by the copies that exist, as before, and an append that has met any fault ignores heirs.
+
+The first form left the current version of a few ranges behind in one run of about twenty. By reading, the leader had lost track of what their deltas rest on, in two ways. A second holder merges a tiny delta with those below it, but its receipt named the parent from before that. And a deleted segment is unlisted for a moment before it returns as a layer.
+Receipts now name the true parent, and a round waits out that moment.
 
 Three other ways were weighed by reading:
 
@@ -19,4 +22,4 @@ Three other ways were weighed by reading:
 
 **Test.** The cases `no-rebalance-under-appends` and `faults-during-moves-under-appends`, which kills the heir and the leader in the middle of moves.
 
-**Cost.** None in format or protocol. The first delta that goes to an heir takes one more call. Not timed.
+**Cost.** None in format. The receipt for a small delta has some twenty more bytes. The first delta that goes to an heir takes one more call. Not timed.

@@ -62,11 +62,12 @@ uint64_t FileIndex::bytes_of_copy(NodeId node, const pb::FileName& name) const {
 
 std::optional<FileKey> FileIndex::bottom_of(NodeId node, const pb::FileName& name) const {
   const Files& held = files(node);
-  std::optional<FileKey> bottom;
-  for (auto layer = held.find(to_key(name)); layer != held.end(); layer = parent_of(held, layer->first))
-    bottom = layer->first;
-  if (bottom) std::get<pb::Kind>(*bottom) = name.kind();  // it may be listed as a layer at any time
-  return bottom;
+  for (auto layer = held.find(to_key(name)); layer != held.end(); layer = parent_of(held, layer->first)) {
+    // It may be listed as a layer at any time.
+    if (layer->second.parent_job == 0)
+      return FileKey(std::get<0>(layer->first), name.kind(), std::get<2>(layer->first), 0);
+  }
+  return std::nullopt;
 }
 
 bool FileIndex::shares_layers(NodeId node, const pb::FileName& name, NodeId other) const {

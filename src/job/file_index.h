@@ -35,7 +35,8 @@ class FileIndex {
   static Files::const_iterator parent_of(const Files& files, const FileKey& file);
   // Of one node's copy of a segment, with the layers below it.
   uint64_t bytes_of_copy(NodeId node, const pb::FileName& name) const;
-  // The whole file that one node's copy of a segment is, or rests on. Nothing if it has no copy.
+  // The whole file that one node's copy of a segment is, or rests on. Nothing if it has no copy, or while a
+  // layer below it is unlisted, as between an order to delete a segment and the answer.
   std::optional<FileKey> bottom_of(NodeId node, const pb::FileName& name) const;
   // Whether the other node has any of those layers, so that a copy to it would be a small one.
   bool shares_layers(NodeId node, const pb::FileName& name, NodeId other) const;

@@ -18,7 +18,8 @@ struct Move {
   NodeId from = kNoNode;
   NodeId to = kNoNode;
   std::vector<pb::FileName> files;  // parents first
-  // In the second round: how many of those the first has brought, and the whole file on `from`.
+  // In later rounds: how many of those the earlier ones have brought, and the whole file on `from`.
+  unsigned round = 0;
   size_t arrived = 0;
   FileKey bottom{};
 };

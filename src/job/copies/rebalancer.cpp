@@ -18,7 +18,7 @@ void Rebalancer::advance(bool may_start) {
   if (!at_rest()) next_plan_ms_ = world_.now_ms + kMoveDelayMs;
   // Not as each outcome comes: no copy is given up before the leader has read all news of lost nodes.
   for (const auto& next_step : std::exchange(next_steps_, {})) next_step();
-  begin_second_rounds();
+  begin_later_rounds();
   yield_to_jobs();
   if (!may_start || planned_world_ != world_.version) waiting_.clear();
   if (may_start && world_.now_ms >= next_plan_ms_) plan();
@@ -117,7 +117,7 @@ void Rebalancer::step(const Move& move, size_t copied, bool failed) {
 // Has the next copy read, or ends the move.
 void Rebalancer::check(const Move& move, std::vector<PlacedFile> unchecked) {
   if (!stands(move)) return end(move, move.to);
-  if (unchecked.empty()) return move.arrived == 0 ? hand_over(move) : end(move, move.from);
+  if (unchecked.empty()) return hand_over(move);
   NodeCommand command{.node = unchecked.back().node, .counter = copy_counter(unchecked.back().name)};
   *command.request.mutable_check_files()->add_names() = unchecked.back().name;
   unchecked.pop_back();
@@ -132,35 +132,53 @@ void Rebalancer::check(const Move& move, std::vector<PlacedFile> unchecked) {
   tables_.run(move.job, std::move(command));
 }
 
+// The move ends with a round that has found nothing to copy.
 void Rebalancer::hand_over(const Move& move) {
-  const std::optional<FileKey> bottom = index_.bottom_of(move.from, move.files.back());
-  if (!bottom || handovers_.contains({move.from, *bottom})) return end(move, move.from);
-  Move second = move;
-  second.arrived = move.files.size();
-  second.bottom = *bottom;
-  handovers_[{move.from, *bottom}] = {move.to, std::move(second), tables_.appends(move.job)};
+  constexpr unsigned kMostRounds = 4;  // appends may be unable to use the heir
+  if (move.arrived == move.files.size() || move.round + 1 == kMostRounds) return end(move, move.from);
+  Move next = move;
+  if (move.round == 0) {
+    const std::optional<FileKey> bottom = index_.bottom_of(move.from, move.files.front());
+    if (!bottom || handovers_.contains({move.from, *bottom})) return end(move, move.from);
+    next.bottom = *bottom;
+  }
+  ++next.round;
+  next.arrived = move.files.size();
+  handovers_[{move.from, next.bottom}] = {move.to, next, tables_.appends(move.job),
+                                          world_.now_ms + kMoveDelayMs};
 }
 
-void Rebalancer::begin_second_rounds() {
+// The current version's deltas on the move's files that only the old holder has. Nothing while that cannot
+// be told yet.
+std::optional<std::vector<pb::FileName>> Rebalancer::left_behind(const Handover& handover,
+                                                                 const Move& move) const {
+  std::vector<pb::FileName> names;
+  if (!stands(move)) return names;
+  const auto is_awaited = [&](uint64_t job) { return handover.appends.contains(job); };
+  if (std::ranges::any_of(tables_.appends(move.job), is_awaited)) return std::nullopt;
+  for (const pb::FileName& name : tables_.later_files(move.job)) {
+    if (!index_.files(move.from).contains(to_key(name)) || index_.files(move.to).contains(to_key(name)))
+      continue;
+    const std::optional<FileKey> bottom = index_.bottom_of(move.from, name);
+    if (!bottom && world_.now_ms < handover.latest_ms) return std::nullopt;
+    if (bottom == move.bottom) names.push_back(name);
+  }
+  return names;
+}
+
+void Rebalancer::begin_later_rounds() {
   std::vector<Move> due;
   for (auto& [place, handover] : handovers_) {
     if (!handover.waiting) continue;
-    if (stands(*handover.waiting) &&
-        std::ranges::any_of(tables_.appends(handover.waiting->job),
-                            [&](uint64_t job) { return handover.appends.contains(job); }))
-      continue;
-    due.push_back(std::move(*handover.waiting));
+    const auto names = left_behind(handover, *handover.waiting);
+    if (!names) continue;
+    Move& move = due.emplace_back(std::move(*handover.waiting));
     handover.waiting.reset();
-  }
-  for (Move& move : due) {
-    for (const pb::FileName& name :
-         stands(move) ? tables_.later_files(move.job) : std::vector<pb::FileName>()) {
-      if (index_.bottom_of(move.from, name) == move.bottom && !index_.files(move.to).contains(to_key(name)) &&
-          in_transit_.insert(to_key(name)).second)
-        move.files.push_back(name);
+    for (const pb::FileName& name : *names) {
+      if (in_transit_.insert(to_key(name)).second) move.files.push_back(name);
     }
-    step(move, move.arrived, false);
   }
+  for (const Move& move : due) step(move, move.arrived, false);
 }
 
 NodeId Rebalancer::heir_of(NodeId holder, const pb::FileName& segment) const {
@@ -177,7 +195,7 @@ NodeId Rebalancer::heir_of(NodeId holder, const pb::FileName& segment) const {
 }
 
 void Rebalancer::end(const Move& move, NodeId giver) {
-  if (move.arrived > 0) handovers_.erase({move.from, move.bottom});
+  if (move.round > 0) handovers_.erase({move.from, move.bottom});
   std::vector<PlacedFile> spare;  // only those that two other machines have
   for (const pb::FileName& name : move.files) {
     in_transit_.erase(to_key(name));

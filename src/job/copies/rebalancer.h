@@ -15,7 +15,7 @@ namespace prefixsort {
 //
 // Appends put new deltas on those files meanwhile, faster than copies could follow. So once the files have
 // arrived, the target is the old holder's *heir*: appends send their deltas there instead. When the appends
-// that began before that have ended, a second round takes what they have left on the old holder.
+// that began before that have ended, a further round takes what they have left on the old holder.
 class Rebalancer {
  public:
   // Moves are charged to a job, which names their table or dataset.
@@ -60,6 +60,7 @@ class Rebalancer {
     NodeId heir = kNoNode;
     std::optional<Move> waiting;  // until `appends` have ended
     std::set<uint64_t> appends;
+    int64_t latest_ms = 0;
   };
   void plan();
   void yield_to_jobs();
@@ -68,7 +69,8 @@ class Rebalancer {
   void step(const Move& move, size_t copied, bool failed);
   void check(const Move& move, std::vector<PlacedFile> unchecked);
   void hand_over(const Move& move);
-  void begin_second_rounds();
+  std::optional<std::vector<pb::FileName>> left_behind(const Handover& handover, const Move& move) const;
+  void begin_later_rounds();
   void end(const Move& move, NodeId giver);
 
   const World& world_;

@@ -136,7 +136,11 @@ pb::StoredDeltas receive_deltas(NodeContext& node, uint64_t job, const pb::Store
   store_bundled(node, job, std::move(deltas), false);
   for (const pb::StoreDeltas::Delta& delta : request.deltas()) {
     for (const pb::FileName& name : node.store.names(job, pb::KIND_SEGMENT, delta.attempt())) {
-      *reply.add_receipts() = without_metadata(node.receipt(name));
+      // It may have been merged with the layers below it, and the sender knows the rest.
+      const pb::Receipt whole = node.receipt(name);
+      pb::Receipt& receipt = *reply.add_receipts() = without_metadata(whole);
+      if (whole.info().segment().has_parent())
+        *receipt.mutable_info()->mutable_segment()->mutable_parent() = whole.info().segment().parent();
       limit_layers(node, name);
     }
   }

@@ -143,8 +143,13 @@ void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, c
     if (delta.member.model->id() != model->id()) delta.member.drop_model();
     task.check();
     store_small_delta(node, job, ticket, delta);
-    if (delta.receipt)
-      *(*outcome.add_receipts() = *delta.receipt).mutable_info()->mutable_segment() = metadata;
+    if (delta.receipt) {
+      pb::SegmentMetadata& there =
+          *(*outcome.add_receipts() = *delta.receipt).mutable_info()->mutable_segment();
+      there = metadata;
+      if (delta.receipt->info().segment().has_parent())
+        *there.mutable_parent() = delta.receipt->info().segment().parent();
+    }
   } else {
     ticket.give_up();
     try {
