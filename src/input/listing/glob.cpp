@@ -49,11 +49,16 @@ class Walker {
       : roots_(roots), visit_(visit), visit_folder_(visit_folder), visit_parent_(visit_parent) {}
 
   void walk(std::string path, GlobSteps steps) {
-    for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) path += "/" + steps[0];
+    for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) {
+      path += "/" + steps[0];
+      // Below a wildcard, what has this name can be moved to another folder that matches.
+      if (has_passed_wildcard_) visit_parent_of(path, visit_folder_);
+    }
     if (steps.empty()) {
-      visit_parent_of(path, visit_parent_);
+      if (!has_passed_wildcard_) visit_parent_of(path, visit_parent_);
       return visit_file(path, AT_FDCWD, path.c_str(), false);
     }
+    has_passed_wildcard_ = true;
     if (steps[0] == "**") walk(path, steps.subspan(1));
     walk_folder(path, steps);
   }
@@ -118,6 +123,7 @@ class Walker {
   const GlobVisitor& visit_;
   const GlobVisitor& visit_folder_;
   const GlobVisitor& visit_parent_;
+  bool has_passed_wildcard_ = false;
 };
 
 // Judges the part before any wildcard first, so that the answer does not depend on what exists outside.
