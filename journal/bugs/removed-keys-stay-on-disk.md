@@ -13,7 +13,7 @@ A key that a small job added shares a *bundle* with that job's deltas for other 
 
 The first fix bounded that cost by waiting until the file was a week old. Removed keys then stayed for a week or two, however little their rewrite would have cost.
 
-**What is left.** The keys stay longer if the kept versions rest on different merges of the same deltas, until the next version, since rewriting each would store the range twice.
+**What is left.** The keys stay longer if the kept versions [rest on different merges](kept-versions-hold-removed-key.md) of the same deltas.
 
 **Test.** The cases `removed-keys-stay-on-disk`, `removed-keys-stay-for-good` and `removed-key-stays-in-bundle`, and `compaction_test.cpp`.
 
