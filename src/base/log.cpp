@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/log_text.h"
 
 namespace prefixsort {
 namespace {
@@ -33,7 +34,7 @@ class LogWriter {
   void add(std::string_view line) {
     constexpr std::chrono::milliseconds kPatience{500};
     constexpr size_t kMostWaitingBytes = 256 << 10;
-    if (!has_thread_) return write(line);
+    if (!has_thread_ || ::getpid() != pid_) return write(line);
     std::unique_lock lock(mutex_);
     if (is_behind_ && waiting_.size() > kMostWaitingBytes) return;
     waiting_ += line;
@@ -65,6 +66,7 @@ class LogWriter {
   }
 
   bool has_thread_ = true;
+  const pid_t pid_ = ::getpid();  // a forked child lacks the thread
   std::mutex mutex_;
   std::condition_variable has_lines_;
   std::condition_variable has_written_;
@@ -76,10 +78,15 @@ class LogWriter {
 
 }  // namespace
 
-void write_log(std::string_view event, std::string_view message) {
+void write_log_text(std::string_view text) {
+  if (text.empty()) return;
   static LogWriter& writer = *new LogWriter;  // other threads log while the process ends
+  writer.add(text);
+}
+
+void write_log(std::string_view event, std::string_view message) {
   const nlohmann::ordered_json record = {{"unix_ms", unix_ms()}, {"event", event}, {"message", message}};
-  writer.add(record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  write_log_text(record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
 }  // namespace prefixsort

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/log_text.h"
 
 namespace prefixsort {
 namespace {
@@ -84,7 +85,7 @@ std::optional<int> EtcdRun::poll() {
   if (int status = 0; !status_ && ::waitpid(process_.pid(), &status, WNOHANG) == process_.pid())
     status_ = status;
   const std::string text = read_available(output_);
-  static_cast<void>(std::fwrite(text.data(), 1, text.size(), stderr));
+  write_log_text(text);
   // Only what it says as it ends explains why.
   if (!status_ && tail_.size() > kTailBytes) tail_.clear();
   tail_ += text;
