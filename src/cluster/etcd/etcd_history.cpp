@@ -1,9 +1,11 @@
 #include "cluster/etcd/etcd_history.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "cluster/etcd/etcd_setup.h"
 
 namespace prefixsort {
 namespace {
@@ -16,6 +18,20 @@ std::filesystem::file_time_type last_progress(const Path& folder) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(folder / "member"))
     if (entry.path().filename() != "db") latest = std::max(latest, entry.last_write_time());
   return latest;
+}
+
+// Whether the member began empty, has yet to serve, and has taken part of a long log. Then the leader knows
+// it, and all that it holds is the leader's. etcd makes each file of its log in advance, full of zeros.
+bool is_catching_up(const Path& folder) {
+  constexpr std::streamsize kShortLogBytes = 64 << 10;
+  if (inspect_etcd_disk(folder) != EtcdDisk::kEmpty) return false;
+  std::error_code no_log_yet;
+  for (const auto& entry : std::filesystem::directory_iterator(folder / "member" / "wal", no_log_yet)) {
+    std::string bytes(kShortLogBytes, '\0');
+    std::ifstream(entry.path(), std::ios::binary).seekg(kShortLogBytes).read(bytes.data(), kShortLogBytes);
+    if (bytes.find_first_not_of('\0') != std::string::npos) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -79,9 +95,10 @@ bool EtcdHistoryCheck::is_stuck(bool serves) {
   size_t serving = 0;
   for (size_t peer = 0; peer < members_.size(); ++peer)
     if (peer != index_ && members_[peer].member_serves(peer) && answers_peers(peer)) ++serving;
-  const auto progress = last_progress(cluster_.etcd[index_].dir);
+  const Path& folder = cluster_.etcd[index_].dir;
+  const auto progress = last_progress(folder);
   if (std::exchange(last_write_, progress) != progress) standstill_.end();
-  return serving > members_.size() / 2 && standstill_.goes_on(steady_ms());
+  return serving > members_.size() / 2 && standstill_.goes_on(steady_ms(), is_catching_up(folder));
 }
 
 // The client port stays silent until the member has joined in. The peer port answers while it runs.

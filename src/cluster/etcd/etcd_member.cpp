@@ -218,7 +218,10 @@ class EtcdMember::Supervisor {
         if (!outage_.has_begun()) {
           setup_->announce_address();
           disk_fault_ = audit();
-          if (!disk_fault_.empty()) break;
+          if (!disk_fault_.empty()) {
+            log("etcd_ended", "{}", disk_fault_);
+            break;
+          }
           setup_->clear_space_alarm();
         }
         next_audit_ms = steady_ms() + kAuditGapMs;

@@ -21,5 +21,11 @@ TEST(Standstill, NeitherALongCutNorAShortWaitIsEnough) {
   EXPECT_TRUE(standstill.goes_on(620'000));
 }
 
+TEST(Standstill, AMemberThatCatchesUpGetsLongButNotForever) {
+  Standstill standstill;
+  for (int64_t now_ms = 0; now_ms < 900'000; now_ms += 4000) EXPECT_FALSE(standstill.goes_on(now_ms, true));
+  EXPECT_TRUE(standstill.goes_on(3'600'000, true));
+}
+
 }  // namespace
 }  // namespace prefixsort
