@@ -22,9 +22,15 @@ class MoveWatch {
   Heard hear(const Listing& walk_before);
 
  private:
+  void follow_rename(uint32_t mask, uint32_t cookie, const std::string& path);
+  std::string find_moved_link(const Listing& walk_before);
+
   File events_;
   std::multimap<int, std::string> folders_;  // by watch
   std::set<std::string> arrivals_;
+  // The first names of what was there when the watch began and has been renamed, other than folders.
+  std::map<uint32_t, std::string> leaving_;     // by the kernel's cookie
+  std::map<std::string, std::string> renamed_;  // by the latest name
 };
 
 }  // namespace prefixsort

@@ -86,6 +86,20 @@ TEST_F(SettledListingTest, ArrivalsUnderSkippedNamesFailNothing) {
   EXPECT_EQ(text, "a\n");
 }
 
+TEST_F(SettledListingTest, RenamedArrivalsAndLinksToThemFailNothing) {
+  write_old("in/a.txt", "a");
+  write("in/part", "");
+  const std::string text = read_busy([&] {
+    fs::rename(folder_ / "in/part", folder_ / "in/checked");
+    fs::rename(folder_ / "in/checked", folder_ / fmt::format("in/{}.txt", walks_));
+    write("in/part", "");
+    fs::create_symlink("../new", folder_ / "in/next");
+    fs::rename(folder_ / "in/next", folder_ / "in/latest");
+    return list("**/*.txt");
+  });
+  EXPECT_EQ(text, "a\n");
+}
+
 TEST_F(SettledListingTest, AMoveThatEndsIsNoFailure) {
   write_old("in/a", "a");
   const Listing settled = settle_listing([&] {

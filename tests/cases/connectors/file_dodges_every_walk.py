@@ -27,7 +27,7 @@ def opened_folders(events):
             yield watch
 
 
-def show(control, coarse=False):
+def show(control, coarse=False, linked=False):
     os.makedirs("inputs", exist_ok=True)
     if coarse:
         need_root("a loop device")
@@ -36,8 +36,11 @@ def show(control, coarse=False):
         os.makedirs(f"inputs/in/{name}")
     # As a node meets them. The large ones leave time for a move.
     large, one, other_large, other = (f"inputs/in/{name}" for name in os.listdir("inputs/in"))
-    for number in range(2 * FILES):
-        open(f"{large if number < FILES else other_large}/{number}", "w").close()
+    inner = "/sub" if linked else ""
+    for folder in large + inner, other_large + inner:
+        os.makedirs(folder, exist_ok=True)
+        for number in range(FILES):
+            open(f"{folder}/{number}", "w").close()
     c = LocalCluster(3)
     libc = ctypes.CDLL(None)
     events = libc.inotify_init()
@@ -47,9 +50,13 @@ def show(control, coarse=False):
     }
     time.sleep(1.02 - time.time() % 1)
     place = f"{one}/moved"
-    with open(place, "w") as file:
+    if linked:
+        os.mkdir("inputs/batch")
+        os.symlink(f"{ROOT}/inputs/batch", place)
+    with open(place + inner, "w") as file:
         file.write("moved-key\n")
-    client = c.spawn_for_text("submit", "t", "--local", f"{ROOT}/inputs/in/*/*", "--nodes", "n0")
+    pattern = f"{ROOT}/inputs/in/*/*" + "/*" * linked
+    client = c.spawn_for_text("submit", "t", "--local", pattern, "--nodes", "n0")
     while not control and client.poll() is None:
         for target in filter(None, map(goes_to.get, opened_folders(events))):
             os.rename(place, target)
