@@ -25,11 +25,19 @@ pb::OutputRootList record_output_root(Records& records, const pb::RecordOutputRo
 
 pb::LastBackup serve_last_backup(Records& records, const pb::LastBackup& request) {
   const uint64_t key = checksum(request.place());
-  if (request.number() != 0) records.write(Records::Change().put("backup", key, request), {});
-  const auto last = records.get<pb::LastBackup>("backup", key);
-  const bool counts = last && std::ranges::count(list_output_roots(records).roots(), last->root_identity(),
-                                                 &pb::OutputRoot::identity) > 0;
-  return counts ? *last : pb::LastBackup();
+  const auto find = [&] {
+    const auto last = records.get<pb::LastBackup>("backup", key);
+    const bool counts = last && std::ranges::count(list_output_roots(records).roots(), last->root_identity(),
+                                                   &pb::OutputRoot::identity) > 0;
+    return counts ? *last : pb::LastBackup();
+  };
+  // Neither alone will do: an old copy of a place gives its numbers again, and a client's clock may be wrong.
+  pb::LastBackup last = find();
+  const bool is_overtaken = last.series() == request.series() && last.number() >= request.number() &&
+                            last.unix_ms() > request.unix_ms();
+  if (request.number() == 0 || is_overtaken) return last;
+  records.write(Records::Change().put("backup", key, request), {});
+  return find();
 }
 
 }  // namespace prefixsort
