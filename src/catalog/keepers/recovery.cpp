@@ -267,11 +267,11 @@ void add_config(Recovered& result) {
 void revive_lasting_records(const KeeperGroup& keepers, keeper::Request request, const KeeperAnswers& fenced,
                             const Catalog::Lasting& lasting, Recovered& result) {
   if (!lasting.revive) return;
-  std::map<std::pair<uint64_t, Stamp>, NodeId> ahead;
+  std::multimap<std::pair<uint64_t, Stamp>, NodeId> ahead;
   for (const auto& [node, answer] : fenced)
     if (const Stamp stamp = to_stamp(answer.host_stamp());
         stamp > result.previous || stamp.sequence > result.previous.sequence)
-      ahead[{stamp.sequence, stamp}] = node;
+      ahead.emplace(std::pair(stamp.sequence, stamp), node);
   request.set_of_host(true);
   for (const auto& [age, node] : std::views::reverse(ahead)) {
     try {
