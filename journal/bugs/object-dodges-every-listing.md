@@ -9,7 +9,7 @@ Left by [an earlier fix](file-moved-during-listing-is-lost.md), whose author, a 
 **Fix, in S3.** It lists all levels under the pattern's fixed start at once, page by page, and matches them against the pattern. Only if the objects that do not match outnumber the others by 2,000 does it walk one prefix at a time.
 A first fix read one page only. Its author took that for the limit, and another model showed that a second page can have both places too.
 
-**Fix, for files.** If two walks do not show still folders, the node watches those folders with inotify during the later walks. A matching name that leaves, was there when the watch began, and was in no walk fails the job by name. Names that the pattern skips, and names that came since, do not count, so arrivals fail nothing.
+**Fix, for files.** If two walks do not show still folders, the node watches those folders with inotify during the later walks. What was there when the watch began, [moves to a matching name](short-lived-folder-fails-job.md), and is not in the chosen walk fails the job by name. Names that the pattern skips, and names that came since, do not count, so arrivals fail nothing.
 Two walks also prove nothing if a folder's time is from the tick in which they began, since moves may then leave it as it is. A third, watched walk settles that.
 
 **Rejected.** To refuse whenever listings disagree: in these cases they all agree. To refuse whenever folders' times change: so they do with each arrival.
@@ -21,4 +21,4 @@ The same is left where inotify has no watch or queue to spare, since a refusal t
 
 **Tests.** `connectors/object_dodges_every_listing`, `object_dodges_every_long_listing` and `file_dodges_every_walk` hold, and `settled_listing_test.cpp` has the arrivals. `object_dodges_every_page` is marked. `s3_object_moved_during_listing_is_lost` has 2,000 skipped objects, since its trigger waits for a walk.
 
-**Cost.** Not timed. A listing that ends in a walk first reads two pages or more in vain; others make fewer requests. Busy folders cost one watch, whose end takes some 15 ms. A writer that begins its files under matching names fails a job more often than before.
+**Cost.** Not timed. A listing that ends in a walk first reads two pages or more in vain; others make fewer requests. Busy folders cost one watch, whose end takes some 15 ms.

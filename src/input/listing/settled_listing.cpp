@@ -59,15 +59,14 @@ Listing settle_listing(const std::function<Listing()>& walk, const std::optional
   std::optional<MoveWatch> watch;  // not for still folders, since its end takes some 15 ms
   for (int walks = 2;; ++walks) {
     Listing later = walk();
-    const MoveWatch::Heard heard = watch ? watch->hear(last) : MoveWatch::Heard();
-    const bool may_hide_move = watch ? heard.has_leaver : has_fresh_folder(last, began_ns);
+    const bool may_hide_move = watch ? watch->hear() : has_fresh_folder(last, began_ns);
     if (is_repeat(last, later) && later.folder_times() == last.folder_times() && !may_hide_move) return last;
     if (leaver.empty()) leaver = find_leaver(last, later, began_ns);
-    if (leaver.empty()) leaver = heard.unseen;
     if (walks == kMostWalks) break;
     if (!watch) watch.emplace(later);
     last = std::move(later);
   }
+  if (leaver.empty() && watch) leaver = watch->find_dodger(last, began_ns);
   if (!leaver.empty()) {
     fail(Fault::kBadInput,
          "input is missing or has changed: {} was moved or deleted while the files were listed; submit again "

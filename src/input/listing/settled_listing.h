@@ -6,7 +6,7 @@ namespace prefixsort {
 
 // A walk takes time, so it may see a file that is moved meanwhile twice, or never. This calls `walk` until
 // two in a row agree. If files keep arriving, it gives a walk that has all the files of the earlier ones, and
-// whose own are still there in the next. If files keep leaving, even ones that no walk shows, it throws
+// whose own are still there in the next. If files keep leaving, or one is moved past the walks, it throws
 // kBadInput and names one. An `earlier` listing counts as a walk before the first.
 Listing settle_listing(const std::function<Listing()>& walk,
                        const std::optional<Listing>& earlier = std::nullopt);

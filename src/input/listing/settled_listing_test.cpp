@@ -100,6 +100,40 @@ TEST_F(SettledListingTest, RenamedArrivalsAndLinksToThemFailNothing) {
   EXPECT_EQ(text, "a\n");
 }
 
+TEST_F(SettledListingTest, WhatComesJustBeforeTheWatchMayLeaveOrBeRenamed) {
+  write_old("in/a", "a");
+  const std::string text = read_busy([&] {
+    if (walks_ == 3) {
+      fs::rename(folder_ / "work", folder_ / ".archive");
+      fs::rename(folder_ / "in/taken", folder_ / ".taken");
+      fs::rename(folder_ / "in/b.part", folder_ / "in/b");
+      fs::remove(folder_ / "in/dropped");
+    }
+    const Listing files = list();
+    if (walks_ == 2) {
+      write("work/.log", "");
+      for (const char* name : {"in/taken", "in/b.part", "in/dropped"}) write_old(name, "b");
+    }
+    return files;
+  });
+  EXPECT_EQ(text, "a\nb\n");
+}
+
+TEST_F(SettledListingTest, ANewFileMayBeMovedPastEveryWalk) {
+  write_old("in/a", "a");
+  const std::string text = read_busy([&] {
+    if (walks_ > 2) fs::rename(folder_ / "in/b", folder_ / ".away");
+    const Listing files = list();
+    if (walks_ > 2) fs::rename(folder_ / ".away", folder_ / "in/b");
+    if (walks_ == 2) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));  // file times lag the clock
+      write("in/b", "b");
+    }
+    return files;
+  });
+  EXPECT_EQ(text, "a\n");
+}
+
 TEST_F(SettledListingTest, AMoveThatEndsIsNoFailure) {
   write_old("in/a", "a");
   const Listing settled = settle_listing([&] {
