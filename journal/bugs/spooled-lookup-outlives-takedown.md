@@ -8,7 +8,7 @@ Found by a model that read the code, after [the fix for downloads](download-outl
 
 **Fix.** While it sends such an answer, the node asks about takedowns as a download does. If they have changed, it makes the answer again, and breaks the stream off unless that is the same. The spool could not be searched instead, since a CDX answer no longer has the keys.
 
-So such a read also fails if the hidden key had been sent already, or if its answer has changed for another reason along with the takedowns.
+Answers of whole keys are [now checked piece by piece](old-takedown-breaks-slow-changes.md). A CDX answer also fails if the hidden key had been sent already, or if its answer has changed for another reason along with the takedowns.
 
 **Test.** The case `spooled-lookup-outlives-takedown`.
 

@@ -25,6 +25,7 @@ constexpr int64_t kShortStayMs = 2'000;
 // These end a read early.
 struct TooLarge : std::exception {};
 struct NoSpool : std::exception {};
+struct Overtaken : std::exception {};  // by a takedown, before anything was sent
 struct NoBodyWanted : std::exception {};
 struct MustWait : std::exception {
   explicit MustWait(ReadStep awaited) : step(awaited) {}
@@ -34,7 +35,7 @@ struct MustWait : std::exception {
 // Tells whether two bodies are the same, however they were cut into pieces.
 class BodyHash final : public ReadResponse {
  public:
-  void start(const pb::TableSummary& /*version*/, ResponseHead /*head*/) override {}
+  void start(const pb::TableSummary& /*version*/, ResponseHead /*head*/, BodyKeys /*keys*/) override {}
   void write(std::string_view bytes) override {
     constexpr uint64_t kFnvPrime = 0x100000001b3;
     for (const char byte : bytes) hash_ = (hash_ ^ static_cast<uint8_t>(byte)) * kFnvPrime;
@@ -59,9 +60,10 @@ class PieceWriter : public ReadResponse {
  public:
   explicit PieceWriter(HttpConnection& connection) : connection_(connection) {}
 
-  void start(const pb::TableSummary& version, ResponseHead head) final {
+  void start(const pb::TableSummary& version, ResponseHead head, BodyKeys keys) final {
     head_ = std::move(head);
-    *opened_.mutable_summary() = version;
+    keys_ = std::move(keys);
+    guard_ = TakedownGuard(keys_.watches, keys_.column.value_or(0));
     head_.fields["Prefixsort-Job"] = job_name(version.job());
     head_.fields["ETag"] = entity_tag(version);
     if (!is_not_modified(connection_.request(), version)) return;
@@ -84,8 +86,10 @@ class PieceWriter : public ReadResponse {
 
  protected:
   virtual void take(std::string_view piece) = 0;
+  virtual void check_unkeyed() = 0;
   HttpConnection& connection() const { return connection_; }
-  const pb::TableView& opened() const { return opened_; }  // has only the summary
+  const BodyKeys& keys() const { return keys_; }
+  TakedownGuard& guard() { return guard_; }
   std::string_view rest() const { return rest_; }
 
   // True every so often. A lost client is otherwise noticed only by writing, which a scan may not do for
@@ -100,6 +104,7 @@ class PieceWriter : public ReadResponse {
 
   // The head waits for the first piece, so that a read that cannot start gets a status that says so.
   void send(std::string_view piece) {
+    check(piece);
     if (!connection_.has_responded()) connection_.start_stream(head_);
     connection_.write_chunk(piece);
     sent_ms_ = steady_ms();
@@ -107,6 +112,7 @@ class PieceWriter : public ReadResponse {
 
   void send_rest() {
     if (is_long_ && is_head()) send({});
+    check(rest_);
     if (!connection_.has_responded()) return connection_.respond(head_, rest_);
     connection_.write_chunk(rest_);
     connection_.end_stream();
@@ -114,6 +120,9 @@ class PieceWriter : public ReadResponse {
 
  private:
   bool is_head() const { return connection_.request().method == "HEAD"; }
+
+  // Throws rather than let a key leave that was taken down meanwhile.
+  void check(std::string_view piece) { keys_.column ? guard_.pass_lines(piece) : check_unkeyed(); }
 
   void pass_on(std::string_view piece) {
     is_long_ = true;
@@ -127,7 +136,8 @@ class PieceWriter : public ReadResponse {
   int64_t next_look_ms_ = steady_ms() + kLookEveryMs;
   int64_t sent_ms_ = steady_ms();
   ResponseHead head_;
-  pb::TableView opened_;
+  BodyKeys keys_;
+  TakedownGuard guard_;
   std::string rest_;
 };
 
@@ -150,6 +160,7 @@ class BulkResponse final : public PieceWriter {
  private:
   void watch(ReadStep /*step*/) override { look_up_from_work(); }
   void take(std::string_view piece) override { send(piece); }
+  void check_unkeyed() override {}  // the read is at each line as it leaves, and guards it
 
   Gateway& gateway_;
 };
@@ -157,8 +168,8 @@ class BulkResponse final : public PieceWriter {
 // All but its last piece waits on the disk, so that a connection holds little memory.
 class LookupResponse final : public PieceWriter {
  public:
-  explicit LookupResponse(const ApiCall& call)
-      : PieceWriter(call.connection), gateway_(call.gateway), client_(call.client) {}
+  LookupResponse(const ApiCall& call, const std::function<void(ReadResponse&)>& read)
+      : PieceWriter(call.connection), gateway_(call.gateway), read_(read) {}
 
   void count_read(uint64_t bytes) override {
     read_bytes_ += bytes;
@@ -167,12 +178,12 @@ class LookupResponse final : public PieceWriter {
   }
 
   // False if it is too large. Nothing has been sent then.
-  bool run(ReadKind kind, const std::function<void(ReadResponse&)>& read) {
+  bool run(ReadKind kind) {
     const auto started = std::chrono::steady_clock::now();
     try {
       const Gateway::Slot turn = gateway_.take_lookup_turn();
       const ViewCache::Consent cached;
-      read(*this);
+      read_(*this);
     } catch (const Outlived&) {
       return false;
     } catch (const TooLarge&) {
@@ -185,34 +196,31 @@ class LookupResponse final : public PieceWriter {
     }
     gateway_.lookups().add((std::chrono::steady_clock::now() - started) / std::chrono::microseconds(1));
 
+    is_made_ = true;
+    if (guard().look()) throw Overtaken();
     Gateway::Slot stay;
     if (spool_.bytes() > 0) {
       stay = kind == ReadKind::kDownload ? gateway_.take_transfer_place() : take_stay();
-      send_spool(read);
+      spool_.read([this](std::string_view piece) { send(piece); });
     }
     send_rest();
     return true;
   }
 
  private:
-  // A slow client may take long enough for a takedown to come. The spool no longer has the keys as they are
-  // stored, so the answer is then made again, and must be the same.
-  void send_spool(const std::function<void(ReadResponse&)>& read) {
-    TakedownWatch takedowns(client_, opened(), {}, [this] { look_up_from_work(); });
-    std::shared_ptr<const TakenDown> checked;
-    spool_.read([&](std::string_view piece) {
-      send(piece);
-      const std::shared_ptr<const TakenDown> hidden = takedowns.changed();
-      if (std::exchange(checked, hidden) == hidden || hidden->keys.empty()) return;
-      BodyHash sent;
-      spool_.read([&](std::string_view one) { sent.write(one); });
-      sent.write(rest());
-      BodyHash due;
-      const Gateway::Slot turn = gateway_.take_lookup_turn();
-      read(due);
-      if (due.hash() != sent.hash())
-        fail(Fault::kFailed, "the takedowns of {} changed during this read; read it again", takedowns.name());
-    });
+  // For an answer that no longer has the keys as they are stored, so it is made again and must be the same.
+  void check_unkeyed() override {
+    if (!guard().look()) return;
+    BodyHash made;
+    spool_.read([&](std::string_view piece) { made.write(piece); });
+    made.write(rest());
+    BodyHash due;
+    const Gateway::Slot turn = gateway_.take_lookup_turn();
+    read_(due);
+    if (due.hash() != made.hash()) {
+      fail(Fault::kFailed, "the takedowns of {} changed during this read; read it again",
+           keys().watches.front()->name());
+    }
   }
 
   // Slow clients may have all the long ones, which a quick client does not need.
@@ -228,7 +236,7 @@ class LookupResponse final : public PieceWriter {
 
   void watch(ReadStep step) override {
     if (step != ReadStep::kGoOn) throw MustWait(step);
-    if (!look_up_from_work()) return;
+    if (!look_up_from_work() || is_made_) return;
     // Most end before the first look, and never read this clock, which is a system call.
     if (!cpu_ms_) cpu_ms_ = thread_cpu_ms();
     if (thread_cpu_ms() - *cpu_ms_ > kMostLookupCpuMs - kLookEveryMs) throw TooLarge();
@@ -240,7 +248,8 @@ class LookupResponse final : public PieceWriter {
   }
 
   Gateway& gateway_;
-  ClusterClient& client_;
+  const std::function<void(ReadResponse&)>& read_;
+  bool is_made_ = false;
   std::optional<uint64_t> cpu_ms_;
   AnswerSpool spool_{gateway_.scratch()};
   uint64_t read_bytes_ = 0;
@@ -253,7 +262,10 @@ bool serve_lookup(const ApiCall& call, ReadKind kind, const std::function<void(R
   Gateway::Slot stay;
   for (const int64_t end_ms = steady_ms() + kMostWaitMs;;) {
     try {
-      return LookupResponse(call).run(kind, read);
+      return LookupResponse(call, read).run(kind);
+    } catch (const Overtaken&) {
+      if (steady_ms() > end_ms) return false;
+      continue;
     } catch (const NoSpool&) {
       // A bulk read needs no disk, but slow transfers may keep their turns for longer than this disk stalls.
       turn = call.gateway.try_turn();

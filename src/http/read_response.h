@@ -5,13 +5,19 @@
 
 namespace prefixsort {
 
+// What must be known to keep keys from being sent once they are taken down.
+struct BodyKeys {
+  TakedownWatches watches;
+  std::optional<size_t> column{};  // if the body is sorted lines that end in whole keys
+};
+
 // The response to a read of a table, whose size is not known in advance.
 class ReadResponse {
  public:
   virtual ~ReadResponse() = default;
 
   // Call this first, with the version that has been opened. It applies the request's preconditions.
-  virtual void start(const pb::TableSummary& version, ResponseHead head) = 0;
+  virtual void start(const pb::TableSummary& version, ResponseHead head, BodyKeys keys) = 0;
   virtual void write(std::string_view bytes) = 0;
   // Counts bytes that were read but may not be written.
   virtual void count_read(uint64_t bytes) = 0;

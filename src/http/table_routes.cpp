@@ -22,7 +22,7 @@ void list_parts(const ApiCall& call) {
   serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
     OpenTable table(call.client, call.names[0], KeyBounds{}, std::nullopt, response.watcher(),
                     OpenTable::Purpose::kInspect);
-    response.start(table.summary(), {});
+    response.start(table.summary(), {}, {{table.takedown_watch()}});
     write_parts_json(table, [&](std::string_view text) { response.write(text); });
   });
 }
@@ -42,7 +42,7 @@ void stream(const ApiCall& call, const Selection& selection) {
   serve_read(call, is_download ? ReadKind::kDownload : ReadKind::kLookup, [&](ReadResponse& response) {
     TableRead read(call.client, call.names[0], selection,
                    {.watcher = response.watcher(), .permit = std::bind_front(&ApiCall::permit, &call)});
-    response.start(read.summary(), {.content_type = "text/plain"});
+    response.start(read.summary(), {.content_type = "text/plain"}, {read.takedown_watches(), 0});
     if (is_download) response.count_read(read.most_bytes());
     read.write_lines([&](std::string_view lines) { response.write(lines); });
   });

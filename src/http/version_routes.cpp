@@ -27,7 +27,8 @@ void stream_changes(const ApiCall& call) {
   const std::string after = to ? table + "@" + *to : table;
   serve_read(call, ReadKind::kDownload, [&](ReadResponse& response) {
     TableChanges changes(call.client, before, after, response.watcher());
-    response.start(changes.summary(), {.content_type = "text/plain"});
+    response.start(changes.summary(), {.content_type = "text/plain"},
+                   {changes.takedown_watches(), TableChanges::kKeyColumn});
     changes.write_lines(std::bind_front(&ReadResponse::write, &response),
                         std::bind_front(&ReadResponse::count_read, &response));
   });

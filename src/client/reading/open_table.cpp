@@ -37,23 +37,29 @@ OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::
     : client_(client), watcher_(std::move(watcher)) {
   VersionName::parse(name);
   const AskOptions options{.takes_stand_in = purpose != Purpose::kInspect && bounds};
+  pb::Request request = opening(name, bounds, part, purpose);
+  const auto watch_takedowns = [&](const pb::TableView& opened) {
+    takedown_watch_ =
+        std::make_shared<TakedownWatch>(client, opened, request.open_table().bounds(), [watcher = watcher_] {
+          if (watcher) watcher(ReadStep::kGoOn);
+        });
+  };
   // A download is worth a call, and would push other tables' groups out.
   if (options.takes_stand_in && ViewCache::Consent::is_given() && (!bounds->from.empty() || bounds->to) &&
       !part) {
     view_ = client.views()->open(name, *bounds).value_or(SharedView());
     if (version != nullptr && view_.head && summary().job() != version->job()) view_ = {};
+    if (view_.head) watch_takedowns(*view_.head);
   }
   // A takedown that is lifted before its keys have been fetched may have given way to another.
   while (!view_.taken_down) {
     if (reader_.id == 0) reader_.id = random_id();
-    pb::Request request = opening(name, bounds, part, purpose);
     request.mutable_open_table()->set_reader(reader_.id);
     if (version != nullptr) *request.mutable_open_table()->mutable_version() = *version;
     try {
-      take_view(client.ask<pb::TableView>(request, options), options);
-      takedown_watch_.emplace(client, *view_.head, request.open_table().bounds(), [this] {
-        if (watcher_) watcher_(ReadStep::kGoOn);
-      });
+      auto opened = client.ask<pb::TableView>(request, options);
+      watch_takedowns(opened);
+      take_view(std::move(opened), options);
     } catch (const Error& error) {
       if (version != nullptr && error.fault() == Fault::kMissing)
         throw Outlived(

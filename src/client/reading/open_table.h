@@ -54,9 +54,8 @@ class OpenTable {
   const std::string& splitters() const { return view_.head->splitters(); }  // only for kCompare
   // As of its opening.
   const HiddenKeys& taken_down() const { return view_.taken_down->keys; }
-  // For those that come later.
-  TakedownWatch* takedown_watch() const { return takedown_watch_ ? &*takedown_watch_ : nullptr; }
-  TakedownGuard takedown_guard() const { return TakedownGuard(takedown_watch()); }
+  // For those that come later. Null if another client has opened it. It may outlive the table.
+  const std::shared_ptr<TakedownWatch>& takedown_watch() const { return takedown_watch_; }
   const pb::Hiding& taken_down_message() const { return view_.taken_down->message; }
   const pb::Hiding& taken_down_offer() const { return view_.head->taken_down(); }  // only names a long list
   size_t ranges() const { return view_.ranges.size(); }
@@ -112,7 +111,7 @@ class OpenTable {
     double lasting = 0;
   };
   std::map<NodeId, Delay> delays_;
-  mutable std::optional<TakedownWatch> takedown_watch_;  // unless it is cached, or another client's
+  std::shared_ptr<TakedownWatch> takedown_watch_;
   Reader reader_{client_};
   std::vector<Pin> pins_;  // of its version, or of those that a view names
 };

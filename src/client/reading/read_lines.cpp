@@ -64,7 +64,9 @@ Totals read_view(TableSet::Cursor keys, LineBuffer& lines, uint64_t limit) {
 Totals read_lines(TableSet& tables, ReadOptions options, const WriteLines& write, size_t threads,
                   uint64_t limit) {
   constexpr size_t kBatchesOfSmallRead = 3;
-  LineBuffer lines(LineBuffer::kPieceBytes, write);
+  TakedownGuard guard(options.as_stored ? TakedownWatches() : tables.takedown_watches());
+  const WriteLines guarded = [&](std::string_view piece) { guard.write_lines(piece, write); };
+  LineBuffer lines(LineBuffer::kPieceBytes, guarded);
   if (tables.is_view()) return read_view({tables, options.bounds}, lines, limit);
   OpenTable& table = tables.head();
   const bool may_share = threads > 1 && limit == UINT64_MAX;
@@ -81,7 +83,7 @@ Totals read_lines(TableSet& tables, ReadOptions options, const WriteLines& write
     check.add(batch);
     if (!may_share || batches < kBatchesOfSmallRead) continue;
     lines.flush();
-    read_in_parallel(table, stream, as_stored, check, write, threads);
+    read_in_parallel(table, stream, as_stored, check, guarded, threads);
     break;
   }
   lines.flush();

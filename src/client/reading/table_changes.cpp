@@ -50,10 +50,10 @@ pb::TableSummary TableChanges::summary() const {
 }
 
 void TableChanges::write_lines(const WriteLines& write, const std::function<void(uint64_t)>& count_read) {
-  LineBuffer lines(LineBuffer::kPieceBytes, write);
+  TakedownGuard guard(takedown_watches(), kKeyColumn);
+  LineBuffer lines(LineBuffer::kPieceBytes, [&](std::string_view piece) { guard.write_lines(piece, write); });
   HiddenKeyMatcher hidden_before(before_.taken_down(), "");
   HiddenKeyMatcher hidden_after(after_.taken_down(), "");
-  std::array guards = {before_.takedown_guard(), after_.takedown_guard()};
   Totals totals = to_totals(before_.summary().totals());
   uint64_t passed_bytes = 0;
   std::string line;
@@ -64,7 +64,6 @@ void TableChanges::write_lines(const WriteLines& write, const std::function<void
       if (passed_bytes >= LineBuffer::kPieceBytes) count_read(std::exchange(passed_bytes, 0));
       return;
     }
-    for (TakedownGuard& guard : guards) guard.pass(change.key);
     line.assign(change.copies > 0 ? "+\t" : "-\t").append(change.key);
     lines.add(line, std::abs(change.copies));
   });

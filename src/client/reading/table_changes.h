@@ -18,6 +18,8 @@ class TableChanges {
 
   // That of the second version, with a hash of both in place of its job and takedowns.
   pb::TableSummary summary() const;
+  TakedownWatches takedown_watches() const { return {before_.takedown_watch(), after_.takedown_watch()}; }
+  static constexpr size_t kKeyColumn = 2;
   // A line for each copy, in key order: + or -, a TAB, and the key, unless either version hides that.
   // `count_read` is told of bytes that gave no line. Throws unless the changes add up to both digests.
   void write_lines(const WriteLines& write, const std::function<void(uint64_t)>& count_read);

@@ -6,7 +6,6 @@ namespace prefixsort {
 
 BatchCursor::BatchCursor(const OpenTable& table, bool as_stored) {
   if (!as_stored && !table.taken_down().empty()) hidden_keys_ = &table.taken_down();
-  if (!as_stored) guard_ = table.takedown_guard();
 }
 
 bool BatchCursor::load(BlockStream& stream) {
@@ -37,7 +36,6 @@ bool BatchCursor::next() {
       hidden_.add(stored.key, end - begin);
       continue;
     }
-    guard_.pass(stored.key);
     entry_ = {stored.key, 0, end - begin};
     return true;
   }

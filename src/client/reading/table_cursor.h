@@ -24,7 +24,6 @@ class BatchCursor {
  private:
   const HiddenKeys* hidden_keys_ = nullptr;
   std::optional<HiddenKeyMatcher> taken_down_;
-  TakedownGuard guard_;
   Batch batch_;
   std::optional<PageCursor> page_;
   const std::string* to_ = nullptr;  // if the batch may pass it

@@ -23,6 +23,7 @@ class TableRead {
   const pb::TableSummary& summary() const { return tables_.summary(); }
   // Of the part, or else of the table.
   uint64_t most_bytes() const { return part_ ? part_->bytes : summary().totals().bytes(); }
+  TakedownWatches takedown_watches() const { return tables_.takedown_watches(); }
   // See `read_lines`.
   void write_lines(const WriteLines& write, size_t threads = 1) {
     read_lines(tables_, options_, write, threads, limit_);

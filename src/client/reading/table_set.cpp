@@ -78,12 +78,18 @@ std::optional<std::string> TableSet::step(const std::string& key, int64_t keys) 
   return nearest;
 }
 
+TakedownWatches TableSet::takedown_watches() const {
+  TakedownWatches watches = {head_.table.takedown_watch()};
+  for (const Member& one : tables_) watches.push_back(one.table.takedown_watch());
+  return watches;
+}
+
 bool TableSet::has_newly_hidden_keys() {
-  TakedownWatch& by_name = *head().takedown_watch();
-  if (has_keys_hidden_by(by_name)) return true;
-  return by_name.has_lost_its_tables() && std::ranges::any_of(members_, [&](Member* one) {
-           return has_keys_hidden_by(*one->table.takedown_watch());
-         });
+  for (const std::shared_ptr<TakedownWatch>& watch : takedown_watches()) {
+    if (has_keys_hidden_by(*watch)) return true;
+    if (watch->covers_its_tables()) break;
+  }
+  return false;
 }
 
 // More may come while a long list is looked up.
@@ -127,10 +133,7 @@ TableSet::Cursor::Cursor(TableSet& set, const KeyBounds& bounds)
     all_.back().paid_bytes = set.is_view() ? 4 * kMaxKeyBytes / at_entry_ : SIZE_MAX;
   }
   left_ = pointers_to(all_);
-  if (!set.is_view()) return;
-  hidden_.emplace(set.head().taken_down(), bounds.from);
-  guard_ = set.head().takedown_guard();
-  for (const Member* one : set.members_) members_guards_.push_back(one->table.takedown_guard());
+  if (set.is_view()) hidden_.emplace(set.head().taken_down(), bounds.from);
 }
 
 bool TableSet::Cursor::next() {
@@ -152,11 +155,7 @@ bool TableSet::Cursor::next() {
       std::swap(left_[at_entry_++], one);
     }
   } while (!left_.empty() && hidden_ && hidden_->matches(entry_.key));
-  if (left_.empty()) return false;
-  guard_.pass(entry_.key);
-  if (guard_.has_lost_its_tables())
-    for (TakedownGuard& guard : members_guards_) guard.pass(entry_.key);
-  return true;
+  return !left_.empty();
 }
 
 Totals TableSet::Cursor::stored() const {

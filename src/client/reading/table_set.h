@@ -39,6 +39,7 @@ class TableSet {
   // As TableSeeker's, by the table that gets least far.
   std::optional<std::string> step(const std::string& key, int64_t keys);
 
+  TakedownWatches takedown_watches() const;
   // Whether any of its keys has been taken down since it was opened. It must have been opened at the leader.
   bool has_newly_hidden_keys();
 
@@ -63,8 +64,6 @@ class TableSet {
     std::vector<Source*> left_;  // that have not ended; those at the entry come first
     size_t at_entry_ = 0;
     std::optional<HiddenKeyMatcher> hidden_;
-    TakedownGuard guard_;
-    std::vector<TakedownGuard> members_guards_;  // for when the view's name no longer speaks for them
     Entry entry_;
   };
 

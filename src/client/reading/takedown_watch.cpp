@@ -12,6 +12,13 @@ constexpr int64_t kPatienceMs = 60'000;  // as long as a read waits for a silent
 // With a reader on every node, the leader gets at most 200 questions a second.
 int64_t gap_ms(size_t nodes) { return std::max<int64_t>(1'000, 5 * static_cast<int64_t>(nodes)); }
 
+// Changes every few milliseconds, and is cheap enough to read for each key.
+int64_t clock_tick() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  return (now.tv_sec * 1'000'000'000) + now.tv_nsec;
+}
+
 }  // namespace
 
 TakedownWatch::TakedownWatch(ClusterClient& client, const pb::TableView& opened, const pb::Bounds& bounds,
@@ -60,16 +67,56 @@ void TakedownWatch::ask() {
   next_ms_ = boot_ms() + gap_ms(client_.node_count());
 }
 
-void TakedownGuard::look(std::string_view key) {
-  bytes_ = 0;
-  std::shared_ptr<const TakenDown> hidden = watch_->changed();
-  if (hidden == hidden_) return;
-  matcher_.emplace(hidden->keys, key);
-  hidden_ = std::move(hidden);
+void TakedownGuard::pass(std::string_view key) {
+  if (const int64_t tick = clock_tick(); std::exchange(looked_tick_, tick) != tick) look();
+  for (auto& [watch, heard] : heard_) heard.matcher.reset();  // keys come in any order
+  match(key);
 }
 
-void TakedownGuard::refuse() const {
-  fail(Fault::kFailed, "some keys of {} were taken down during this read; read it again", watch_->name());
+void TakedownGuard::pass_lines(std::string_view lines) {
+  if (lines.empty()) return;
+  look();
+  size_t at = std::exchange(owes_line_end_, !lines.ends_with('\n')) ? 1 : 0;
+  while (!heard_.empty() && at < lines.size()) {
+    const size_t end = std::min(lines.find('\n', at), lines.size());
+    match(lines.substr(at, end - at).substr(key_column_));
+    at = end + 1;
+  }
+}
+
+void TakedownGuard::write_lines(std::string_view lines, const std::function<void(std::string_view)>& write) {
+  constexpr size_t kPieceBytes = 64 << 10;
+  while (!lines.empty()) {
+    const std::string_view piece = lines.substr(0, std::min(lines.find('\n', kPieceBytes), lines.size()) + 1);
+    pass_lines(piece);
+    write(piece);
+    lines.remove_prefix(piece.size());
+  }
+}
+
+bool TakedownGuard::look() {
+  bool has_news = false;
+  for (const std::shared_ptr<TakedownWatch>& watch : watches_) {
+    if (std::shared_ptr<const TakenDown> hidden = watch ? watch->changed() : nullptr) {
+      Heard& heard = heard_[watch.get()];
+      if (hidden != heard.hidden) {
+        has_news = has_news || !hidden->keys.empty();
+        heard.matcher.reset();
+        heard.hidden = std::move(hidden);
+      }
+    }
+    if (watch && watch->covers_its_tables()) break;
+  }
+  return has_news;
+}
+
+void TakedownGuard::match(std::string_view key) {
+  for (auto& [watch, heard] : heard_) {
+    if (!heard.matcher) heard.matcher.emplace(heard.hidden->keys, key);
+    if (heard.matcher->matches(key))
+      fail(Fault::kFailed, "some keys of {} were taken down during this read; read it again",
+           watches_.front()->name());
+  }
 }
 
 }  // namespace prefixsort

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 
 #include "client/reading/taken_down.h"
@@ -20,8 +21,8 @@ class TakedownWatch {
   // keepers, and throws if they stay silent: they may only be cut off from this reader.
   std::shared_ptr<const TakenDown> changed();
   std::shared_ptr<const TakenDown> changed_by_now();
-  // Whether it was a view, whose name has since stood for other tables or for none.
-  bool has_lost_its_tables() const { return has_lost_its_tables_; }
+  // Whether it is a view, whose name has always stood for the same tables.
+  bool covers_its_tables() const { return !tables_.empty() && !has_lost_its_tables_; }
 
  private:
   void ask();
@@ -37,31 +38,40 @@ class TakedownWatch {
   std::optional<Error> failure_;  // so that the read's other threads do not each wait as long
 };
 
+// Those of a read's tables. A view's comes first, and speaks for the others while it covers them.
+using TakedownWatches = std::vector<std::shared_ptr<TakedownWatch>>;
+
 // Ends a read rather than let it give a key that was taken down meanwhile. To leave that key out would make
-// an answer that the table has never had.
+// an answer that the table has never had. It belongs after a read's buffers, where the keys leave.
 class TakedownGuard {
  public:
-  explicit TakedownGuard(TakedownWatch* watch = nullptr) : watch_(watch) {}
+  // In lines, each key follows `key_column` other bytes.
+  explicit TakedownGuard(TakedownWatches watches = {}, size_t key_column = 0)
+      : watches_(std::move(watches)), key_column_(key_column) {}
 
-  // Takes each key that is about to be given, in order.
-  void pass(std::string_view key) {
-    constexpr size_t kLookEveryBytes = 32 << 10;
-    if (watch_ == nullptr) return;
-    bytes_ += key.size() + 1;
-    if (bytes_ > kLookEveryBytes) look(key);
-    if (matcher_ && matcher_->matches(key)) refuse();
-  }
+  // Takes a key that is about to be given.
+  void pass(std::string_view key);
+  // The same for sorted lines, in pieces as from `read_lines`.
+  void pass_lines(std::string_view lines);
+  // Passes a little at a time, since `write` may block for any time.
+  void write_lines(std::string_view lines, const std::function<void(std::string_view)>& write);
 
-  bool has_lost_its_tables() const { return watch_ != nullptr && watch_->has_lost_its_tables(); }
+  // Whether more keys may be hidden than at its last look.
+  bool look();
 
  private:
-  void look(std::string_view key);
-  [[noreturn]] void refuse() const;
+  struct Heard {
+    std::shared_ptr<const TakenDown> hidden;
+    std::optional<HiddenKeyMatcher> matcher;
+  };
 
-  TakedownWatch* watch_;
-  size_t bytes_ = 0;
-  std::shared_ptr<const TakenDown> hidden_;
-  std::optional<HiddenKeyMatcher> matcher_;
+  void match(std::string_view key);
+
+  TakedownWatches watches_;
+  size_t key_column_;
+  std::map<const TakedownWatch*, Heard> heard_;
+  int64_t looked_tick_ = -1;
+  bool owes_line_end_ = false;
 };
 
 }  // namespace prefixsort

@@ -9,9 +9,11 @@ std::optional<std::string> key_after_prefix(const std::string& prefix) {
   return bounds.to;
 }
 
-bool visit_all(auto&& cursor, const std::function<bool(const Entry&)>& visit) {
-  while (cursor.next())
+bool visit_all(auto&& cursor, TakedownGuard& guard, const std::function<bool(const Entry&)>& visit) {
+  while (cursor.next()) {
+    guard.pass(cursor.entry().key);
     if (!visit(cursor.entry())) return false;
+  }
   return true;
 }
 
@@ -165,10 +167,12 @@ void CdxMatches::search_originals(RevisitResolver& resolver, const std::string& 
 
 void CdxMatches::read(KeyBounds bounds, const Visit& visit) {
   if (few_) {
-    for (const auto& [line, count] : *few_)
+    for (const auto& [line, count] : *few_) {
+      guard_.pass(line);
       if (!visit({line, 0, count})) return;
+    }
   } else if (!slices_.empty()) {
-    visit_all(TableCursor(tables_.head(), {.slices = slices_}), visit);
+    visit_all(TableCursor(tables_.head(), {.slices = slices_}), guard_, visit);
   } else {
     read_tables(std::move(bounds), visit);
   }
@@ -177,10 +181,11 @@ void CdxMatches::read(KeyBounds bounds, const Visit& visit) {
 void CdxMatches::read_tables(KeyBounds bounds, const Visit& visit) {
   for (const std::string& prefix : skipped_prefixes_) {
     if (bounds.to && prefix >= *bounds.to) break;
-    if (prefix > bounds.from && !visit_all(TableSet::Cursor(tables_, {bounds.from, prefix}), visit)) return;
+    if (prefix > bounds.from && !visit_all(TableSet::Cursor(tables_, {bounds.from, prefix}), guard_, visit))
+      return;
     bounds.from = std::max(bounds.from, key_after_prefix(prefix).value_or(prefix));
   }
-  visit_all(TableSet::Cursor(tables_, bounds), visit);
+  visit_all(TableSet::Cursor(tables_, bounds), guard_, visit);
 }
 
 }  // namespace prefixsort

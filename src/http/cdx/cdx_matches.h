@@ -45,6 +45,7 @@ class CdxMatches {
   void search_originals(RevisitResolver& resolver, const std::string& revisit);
 
   TableSet& tables_;
+  TakedownGuard guard_{tables_.takedown_watches()};
   const CdxQuery& query_;
   std::function<void(uint64_t)> count_read_;
   Stretch all_{query_.bounds(), query_.bounds().from};

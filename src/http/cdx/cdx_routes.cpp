@@ -74,7 +74,7 @@ class CdxSearch {
       head.fields["Content-Encoding"] = "gzip";
       gzip_.emplace(Z_BEST_SPEED);
     }
-    response_.start(tables_.summary(), std::move(head));
+    response_.start(tables_.summary(), std::move(head), {tables_.takedown_watches()});
     if (window_.shows_pages || window_.page) {
       write_page();
     } else {
@@ -191,6 +191,7 @@ class CdxSearch {
 
   void write_sorted(const std::vector<Stretch>& stretches, const TimeRing& ring) {
     std::optional<CdxQuery::Rank> last_written;
+    TakedownGuard takedowns(tables_.takedown_watches());
     for (bool more = true; more && lines_left_ > 0;) {
       BestLines best(lines_left_);
       int64_t matches = 0;
@@ -207,11 +208,16 @@ class CdxSearch {
         return true;
       };
       for (const Stretch& stretch : stretches) matches_.scan(stretch, take);
+      more = best.has_dropped();
       for (const auto& [rank, line] : best.lines()) {
+        // These lines no longer have their keys, so the rest must pass the scan's guard again.
+        if (takedowns.look()) {
+          more = true;
+          break;
+        }
         write_copies(line.text, line.count);
         last_written = rank;
       }
-      more = best.has_dropped();
     }
   }
 

@@ -53,9 +53,9 @@ void OutbackAnswer::run(std::string content_type, std::string opening) {
   }
 }
 
-void OutbackAnswer::start(const pb::TableSummary& version, ResponseHead head) {
+void OutbackAnswer::start(const pb::TableSummary& version, ResponseHead head, BodyKeys keys) {
   head.content_type = content_type_;
-  response_.start(version, std::move(head));
+  response_.start(version, std::move(head), {std::move(keys.watches)});
   if (!opening_.empty()) put(opening_);
 }
 

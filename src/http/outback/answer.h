@@ -30,7 +30,7 @@ class OutbackAnswer : private ReadResponse {
   void put(std::string_view text) { response_.write(text); }
 
  private:
-  void start(const pb::TableSummary& version, ResponseHead head) override;
+  void start(const pb::TableSummary& version, ResponseHead head, BodyKeys keys) override;
   void write(std::string_view line) override;
   void count_read(uint64_t bytes) override { response_.count_read(bytes); }
   void watch(ReadStep step) override { response_.watcher()(step); }
