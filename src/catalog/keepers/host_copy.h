@@ -18,6 +18,7 @@ class HostCopy {
   void follow(const RecordLog& log, const keeper::Entry* entry);
   // The last write that it has, if it is of this founding.
   std::optional<Stamp> stamp_in(Founding founding);
+  bool is_damaged() const { return copy_ && copy_->is_damaged(); }
   // Its bytes, as RecordLog::replay takes them.
   std::string read(uint64_t offset, size_t most_bytes);
 

@@ -69,8 +69,10 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
     note_last_write();
     if (log_) host_copy_.follow(*log_, request.has_append() ? &request.append().entry() : nullptr);
   }
-  if (const auto kept = request.has_fence() ? host_copy_.stamp_in(request.founding()) : std::nullopt)
+  if (const auto kept = request.has_fence() ? host_copy_.stamp_in(request.founding()) : std::nullopt) {
     set_stamp(answer.mutable_host_stamp(), *kept);
+    answer.set_is_host_copy_damaged(host_copy_.is_damaged());
+  }
   // Answers to a command are of different moments under a leader that writes, so they cannot be compared.
   const bool is_election = request.has_fence() || (request.epoch() == 0 && request.founding() != kNoFounding);
   if (log_ && is_election)

@@ -110,6 +110,7 @@ RecordLog RecordLog::open(const Path& path) {
   log.file_ = File::open_for_writing(path);
   const ScanEnd end = scan_file(log.file_, total_bytes, [&](keeper::Entry& entry) { log.note(entry); });
   log.size_bytes_ = std::min(end.offset, total_bytes);
+  log.damaged_ = end.damaged;
   log.intact_ = !end.damaged && log.read(0, kHeadBytes) == head_for(log.file_);
   if (log.intact_ && end.offset < total_bytes &&
       ::ftruncate(log.file_.descriptor(), static_cast<off_t>(end.offset)) != 0)

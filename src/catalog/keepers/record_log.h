@@ -27,6 +27,8 @@ class RecordLog {
   uint64_t size_bytes() const { return size_bytes_; }
   // False if the file is a copy, or is damaged anywhere but in a last, unfinished append.
   bool is_intact() const { return intact_; }
+  // Then it is read only as far as the damage.
+  bool is_damaged() const { return damaged_; }
 
   // Reads the file that now has its path through. Throws unless that is this log, whole.
   void check() const;
@@ -48,6 +50,7 @@ class RecordLog {
   std::string config_;
   std::map<uint32_t, Stamp> progress_;
   bool intact_ = true;
+  bool damaged_ = false;
 };
 
 }  // namespace prefixsort

@@ -282,7 +282,8 @@ void revive_lasting_records(const KeeperGroup& keepers, keeper::Request request,
       later.erase(kConfigKey);
       for (const auto& [key, value] : lasting.revive(std::move(now), std::move(later)))
         result.records[key] = result.changes[key] = value;
-      return;
+      // A catch-up gives all its pages one stamp, so the first pages alone look like the whole.
+      if (!fenced.at(node).is_host_copy_damaged()) return;
     } catch (const Error& error) {
       if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kMissing) throw;
       log("takedowns_not_read", "the copy on the host of {} is damaged: {}", keepers.name(node),

@@ -2,6 +2,7 @@
 the takedowns rots after its keeper has opened it, while the other two hosts are slow to open their sound
 ones. The key must stay hidden. In the control that copy rots before the nodes start."""
 
+import contextlib
 import fcntl
 import glob
 import os
@@ -13,6 +14,10 @@ from cases.rig.basics import shell, wait
 from cases.rig.hosts import HostCluster
 
 
+def has_takedown(path):
+    return os.path.exists(path) and b"takedown/" in Path(path).read_bytes()
+
+
 def rot(path):
     with open(path, "r+b") as file:
         file.seek(file.read().rindex(b"takedown/"))
@@ -20,11 +25,16 @@ def rot(path):
 
 
 def is_open(path):
-    return any(os.path.realpath(link) == path for link in glob.glob("/proc/[0-9]*/fd/*"))
+    for link in glob.glob("/proc/[0-9]*/fd/*"):
+        with contextlib.suppress(OSError):
+            if os.readlink(link) == path:
+                return True
+    return False
 
 
 def delay_opening(path):
     """Until the result is closed."""
+    assert wait(lambda: not is_open(path), 30)
     file = open(path, "rb")
     fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
     return file
@@ -40,7 +50,7 @@ def show(control):
     c.ready()
     c.must("takedown", "add", "t", "--prefix", "a")
     copies = [os.path.realpath(f"{c.etc(node)}/cluster.json.takedowns-{node}") for node in range(3)]
-    assert wait(lambda: all(Path(copy).exists() for copy in copies), 60)
+    assert wait(lambda: all(map(has_takedown, copies)), 60)
     c.stop(0, 1, 2, kill=True)
     shell(f"rm -rf {c.data}/n? {c.data}/etcd-* && tar -Pxf backup.tar")
 
