@@ -10,6 +10,6 @@ Found by a model that tested [the fix for downloads](download-outlives-takedown.
 
 A CDX answer of over 4 MiB still checks a line when it comes to it, and up to 64 KiB of such lines may wait to fill a piece.
 
-**Test.** The case `waiting-read-misses-takedown`. Reading sorted CDX lines again has no test of its own.
+**Test.** The case `waiting-read-misses-takedown`.
 
 **Cost.** A look-up that takes over a second needs an answer from the leader or the keepers before it is sent. Each cached look-up allocates a watch. Not timed.

@@ -44,13 +44,14 @@ class BodyHash final : public ReadResponse {
     read_bytes_ += bytes;
     if (read_bytes_ > 2 * kMostLookupBytes) fail(Fault::kFailed, "the answer has grown; read it again");
   }
+  ReadWatcher watcher() override {
+    return [](ReadStep step) {
+      if (step != ReadStep::kGoOn) fail(Fault::kUnreachable, "some of the keys cannot be read just now");
+    };
+  }
   uint64_t hash() const { return hash_; }
 
  private:
-  void watch(ReadStep step) override {
-    if (step != ReadStep::kGoOn) fail(Fault::kUnreachable, "some of the keys cannot be read just now");
-  }
-
   uint64_t hash_ = 1;
   uint64_t read_bytes_ = 0;
 };
@@ -84,7 +85,10 @@ class PieceWriter : public ReadResponse {
     }
   }
 
+  ReadWatcher watcher() final { return std::bind_front(&PieceWriter::watch, this); }
+
  protected:
+  virtual void watch(ReadStep step) = 0;
   virtual void take(std::string_view piece) = 0;
   virtual void check_unkeyed() = 0;
   HttpConnection& connection() const { return connection_; }

@@ -21,11 +21,8 @@ class ReadResponse {
   virtual void write(std::string_view bytes) = 0;
   // Counts bytes that were read but may not be written.
   virtual void count_read(uint64_t bytes) = 0;
-  // For the table that is read.
-  ReadWatcher watcher() { return std::bind_front(&ReadResponse::watch, this); }
-
- private:
-  virtual void watch(ReadStep step) = 0;
+  // For the table that is read. Its takedown watch keeps this until the answer has been sent.
+  virtual ReadWatcher watcher() = 0;
 };
 
 // A download is a look-up only if it is small and can start at once.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.h"
 #include "client/json.h"
 #include "http/gateway.h"
 #include "http/http_connection.h"
@@ -15,6 +16,7 @@ struct ApiCall {
   const Target& target;
   std::vector<std::string> names;  // the variable steps of its path
   const Grant& grant;
+  int64_t came_unix_ms = unix_ms();  // its answer's "now", so that the same answer can be made again
 
   // Throws unless the token is for this table.
   void permit(const std::string& table) const;

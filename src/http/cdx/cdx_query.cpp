@@ -5,7 +5,6 @@
 #include <chrono>
 
 #include "base/ascii.h"
-#include "base/clock.h"
 #include "base/error.h"
 #include "cdx/surt.h"
 #include "http/cdx/cdx_time.h"
@@ -63,7 +62,7 @@ std::vector<std::string_view> CdxQuery::parameters() {
       ' ');
 }
 
-CdxQuery::CdxQuery(const Target& target, CdxVariant variant, size_t attempt)
+CdxQuery::CdxQuery(const Target& target, CdxVariant variant, size_t attempt, int64_t now_ms)
     : variant_(std::move(variant)),
       from_(timestamp_option(target, "from")),
       to_(timestamp_option(target, "to")),
@@ -73,7 +72,7 @@ CdxQuery::CdxQuery(const Target& target, CdxVariant variant, size_t attempt)
   while (from_.size() > kSecondsDigits && from_.ends_with('0')) from_.pop_back();
   take_scope(target, attempt);
   scope_from_ = resolves_revisits_ ? url_prefix_.value_or(bounds_.from) : bounds_.from;
-  take_order(target);
+  take_order(target, now_ms);
   take_window(target);
   take_collapses(target);
   take_output(target);
@@ -132,7 +131,7 @@ void CdxQuery::take_scope(const Target& target, size_t attempt) {
   if (may_fold && attempt == 0) usual_prefix_ = url_prefix_.value_or(type == "domain" ? host : bounds_.from);
 }
 
-void CdxQuery::take_order(const Target& target) {
+void CdxQuery::take_order(const Target& target, int64_t now_ms) {
   const std::string sort = option(target, "sort");
   if (!sort.empty() && sort != "regular" && sort != "reverse" && sort != "closest")
     fail(Fault::kUsage, "sort must be reverse or closest, not '{}'", sort);
@@ -140,7 +139,7 @@ void CdxQuery::take_order(const Target& target) {
     fail(Fault::kUsage, "sort=closest needs closest=TIMESTAMP");
   reverse_ = sort == "reverse" || target.flag("reverse");
   if (option(target, "closest") == "now") {
-    closest_ms_ = unix_ms();
+    closest_ms_ = now_ms;
   } else if (const std::string closest = timestamp_option(target, "closest"); !closest.empty()) {
     closest_ms_ = unix_ms_of(closest);
   }

@@ -22,7 +22,7 @@ class CdxQuery {
  public:
   static std::vector<std::string_view> parameters();
   // Throws kUsage, naming the parameter.
-  CdxQuery(const Target& target, CdxVariant variant, size_t attempt);
+  CdxQuery(const Target& target, CdxVariant variant, size_t attempt, int64_t now_ms);
 
   // Set if an indexer may have given the URL another key. If no line starts with this, the next
   // `attempt` is to be made.
@@ -69,7 +69,7 @@ class CdxQuery {
   enum class Output : uint8_t { kStored, kJson, kCdxj, kText };
 
   void take_scope(const Target& target, size_t attempt);
-  void take_order(const Target& target);
+  void take_order(const Target& target, int64_t now_ms);
   void take_window(const Target& target);
   void take_collapses(const Target& target);
   void take_output(const Target& target);

@@ -263,7 +263,7 @@ void search(const ApiCall& call) {
 void read_captures(const ApiCall& call, const Target& target, const CdxVariant& variant,
                    ReadResponse& response) {
   for (size_t attempt = 0;; ++attempt) {
-    const CdxQuery query(target, variant, attempt);
+    const CdxQuery query(target, variant, attempt, call.came_unix_ms);
     if (const auto& prefix = query.usual_prefix(); !prefix || has_lines(call, *prefix, response))
       return CdxSearch(call, query, response).run();
   }

@@ -27,13 +27,14 @@ class OutbackAnswer : private ReadResponse {
   // Writes `opening`, and gives each line to `take` until that returns false.
   void run(std::string content_type, std::string opening);
   virtual bool take(const CdxLine& line) = 0;
+  int64_t came_unix_ms() const { return call_.came_unix_ms; }
   void put(std::string_view text) { response_.write(text); }
 
  private:
   void start(const pb::TableSummary& version, ResponseHead head, BodyKeys keys) override;
   void write(std::string_view line) override;
   void count_read(uint64_t bytes) override { response_.count_read(bytes); }
-  void watch(ReadStep step) override { response_.watcher()(step); }
+  ReadWatcher watcher() override { return response_.watcher(); }
 
   const ApiCall& call_;
   ReadResponse& response_;

@@ -3,7 +3,6 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/ascii.h"
-#include "base/clock.h"
 #include "cdx/surt.h"
 #include "http/outback/answer.h"
 
@@ -76,7 +75,7 @@ class XmlAnswer : public OutbackAnswer {
                  "</error></wayback>");
     }
     put("</results><request>" + element("startdate", "19960101000000") +
-        element("enddate", fmt::format("{:%Y%m%d%H%M%S}", fmt::gmtime(unix_ms() / 1000))) +
+        element("enddate", fmt::format("{:%Y%m%d%H%M%S}", fmt::gmtime(came_unix_ms() / 1000))) +
         element("type", type) + element("firstreturned", offset_) + element("url", to_surt(url)) +
         element("resultsrequested", limit_) +
         element("resultstype", lists_urls_ ? "resultstypeurl" : "resultstypecapture") +
