@@ -6,7 +6,7 @@ Found by two testers, both models.
 
 **Cause.** Each change dropped the doubted list, so that it could not be revived months later.
 
-**Fix.** Changes keep the list. `token revoke` ends a doubted token too, as does a new one of its name. An operator who has created tokens anew may have meant the old ones to stay ended, so from then on a plain `sync` only says that they exist, and `sync --authority-key` revives them.
+**Fix.** Changes keep the list. `token revoke` ends a doubted token too, as does a new one of its name. An operator who has created tokens anew may have meant the old ones to stay ended, so from then on a plain `sync` only says that they exist, and [`sync --revive-tokens`](last-revocation-revives-doubted-tokens.md) revives them.
 
 **Tests.** The cases `early-change-ends-doubted-tokens` and `recover-after-restore-ends-tokens`.
 

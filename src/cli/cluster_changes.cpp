@@ -261,9 +261,12 @@ void define_sync(CLI::App& parent) {
       "sync", "Fetch the nodes' cluster file and secrets, or send an edit of this cluster file");
   const auto key = std::make_shared<std::optional<Path>>();
   add_authority_option(*command, *key);
-  command->callback([key, load_cluster = add_cluster_option(*command)] {
+  const CLI::Option* revive =
+      command->add_flag("--revive-tokens")
+          ->description("Make tokens in doubt valid, though others were created since");
+  command->callback([key, revive, load_cluster = add_cluster_option(*command)] {
     const ClusterFile cluster = load_cluster();
-    const Synced synced = sync_cluster(cluster.path, *key);
+    const Synced synced = sync_cluster(cluster.path, *key, revive->as<bool>());
     if (!synced.edited.refusals.empty()) fail(Fault::kFailed, "{}", describe_refusals(synced.edited));
     const uint64_t revision = report(synced.edited).revision;
     if (synced.has_sent)

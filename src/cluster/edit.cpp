@@ -583,13 +583,26 @@ Edited change_cluster(const Path& path, const ConfigChange& change, const Terms&
   return push_config(path);
 }
 
-bool revive_doubted_tokens(Secrets& secrets) {
+bool revive_doubted_tokens(Secrets& secrets, bool even_superseded) {
+  if (secrets.contains(kSupersededName) && !even_superseded) return false;
+  secrets.erase(kSupersededName);
   const auto doubted = secrets.extract(kDoubtedGrantsName);
   if (!doubted) return false;
   Grants grants = parse_grants(secrets[kGrantsName]);
   grants.merge(parse_grants(doubted.mapped()));
   secrets[kGrantsName] = format_grants(grants);
   return true;
+}
+
+std::string describe_doubted_tokens(const std::string& list) {
+  std::set<std::string> names;
+  for (const auto& [hash, grant] : parse_grants(list)) names.insert(grant.name);
+  return fmt::format(
+      "These tokens are refused since the nodes started on copies of their data folders: {}. Revoke those "
+      "that must stay ended, such as any that were revoked after the copies were made. To make the rest "
+      "valid "
+      "again, run `prefixsort cluster sync --revive-tokens --authority-key FILE`",
+      fmt::join(names, ", "));
 }
 
 // The nodes that have waited for a move are starting now.
@@ -709,9 +722,11 @@ Edited edit_cluster_without(const Path& path, const NodeSet& lost, const ConfigC
   return change_cluster(path, change, {.lost = lost});
 }
 
-Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
+Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key, bool revives) {
   // Any client may sync, but only the operator knows whether the data folders were moved or restored.
   const bool has_key = has_authority_key(ClusterFile::load(path), authority_key);
+  if (revives && !has_key)
+    fail(Fault::kUsage, "--revive-tokens needs the authority's key: name it with --authority-key FILE");
   const Pulled pulled = pull(path, {.vouches = has_key});
   const Proposal own{ConfigFolder(path)};
   if (!own.cluster.local && pulled.of.empty())
@@ -719,8 +734,7 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
          "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",
          path.parent_path().string());
   own.check_hosts();
-  // An operator who has created tokens anew may have meant the old ones to stay ended.
-  const bool is_asked = authority_key || parse_grants(own.base_secrets()[kGrantsName]).empty();
+  const bool is_asked = revives || !own.base.secrets().contains(kSupersededName);
   const bool vouches = has_key && !own.cluster.local &&
                        (doubts_tokens_of(*pulled.newest(), own.base) ||
                         (is_asked && own.base.secrets().contains(kDoubtedGrantsName)));
@@ -737,7 +751,7 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
                                        describe_unnamed_host(own.cluster, own.base_secrets()));
   Synced synced{.edited = {}, .has_sent = true, .has_vouched = vouches};
   const auto mend = [&](const ClusterFile& cluster, Secrets& secrets) {
-    const bool has_revived = vouches && revive_doubted_tokens(secrets);
+    const bool has_revived = vouches && revive_doubted_tokens(secrets, revives);
     if (authority_key)
       synced.approved = approve_all(cluster, secrets, find_authority_key(cluster, authority_key));
     const bool has_mended =
@@ -757,10 +771,7 @@ Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) 
   const auto& secrets = synced.edited.bundle.secrets();
   synced.doubt = describe_unnamed_host(synced.edited.cluster, {secrets.begin(), secrets.end()});
   if (!synced.doubt && secrets.contains(kDoubtedGrantsName))
-    synced.doubt =
-        "Created tokens are refused since the nodes started on copies of their data folders. To make them "
-        "valid again, even any that were revoked after the copies were made, run `prefixsort cluster sync "
-        "--authority-key FILE`";
+    synced.doubt = describe_doubted_tokens(secrets.at(kDoubtedGrantsName));
   return synced;
 }
 

@@ -69,7 +69,7 @@ struct Synced {
 };
 
 // Fetches, and makes a new revision only if this host's file was edited, or the authority's key mends
-// or approves something.
-Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key);
+// or approves something. With `revives`, it vouches for doubted tokens even if others were created since.
+Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key, bool revives);
 
 }  // namespace prefixsort

@@ -21,7 +21,10 @@ bool end_doubted(Secrets& secrets, const std::string& name) {
   Grants doubted = parse_grants(secrets[kDoubtedGrantsName]);
   const size_t ended = std::erase_if(doubted, [&](const auto& entry) { return entry.second.name == name; });
   secrets[kDoubtedGrantsName] = format_grants(doubted);
-  if (doubted.empty()) secrets.erase(kDoubtedGrantsName);
+  if (doubted.empty()) {
+    secrets.erase(kDoubtedGrantsName);
+    secrets.erase(kSupersededName);
+  }
   return ended > 0;
 }
 
@@ -96,6 +99,7 @@ std::string grant_token(const ClusterFile& cluster, Grant& grant, const std::opt
   grant.created_unix_ms = unix_ms();
   edit_grants(cluster, shown, [&](Grants& grants, Secrets& secrets) {
     end_doubted(secrets, grant.name);
+    if (secrets.contains(kDoubtedGrantsName)) secrets[kSupersededName] = "yes\n";
     grants.erase(hash);  // of an earlier try
     for (const auto& [other_hash, other] : grants)
       if (other.name == grant.name)

@@ -72,7 +72,7 @@ bool has_secrets_of(const ClusterFile& cluster, const pb::ConfigBundle& bundle) 
 
 // The lists of created tokens and approvals are read only from the bundle.
 bool has_secrets_for_etcd(const ClusterFile& cluster, pb::ConfigBundle bundle) {
-  for (const char* name : {kGrantsName, kDoubtedGrantsName, kApprovalsName})
+  for (const char* name : {kGrantsName, kDoubtedGrantsName, kSupersededName, kApprovalsName})
     bundle.mutable_secrets()->erase(name);
   return has_secrets_of(cluster, bundle);
 }
@@ -121,6 +121,7 @@ pb::ConfigBundle without_grants(const pb::ConfigBundle& restored, const Path& cl
       "create them again",
       cluster_path.parent_path().string());
   secrets[kDoubtedGrantsName] = std::exchange(secrets[kGrantsName], format_grants({}));
+  secrets.erase(kSupersededName);
   pb::ConfigBundle bundle = next_bundle(restored, restored.cluster_file(),
                                         ClusterFile::parse(cluster_path, restored.cluster_file()), secrets);
   bundle.set_confirmed(restored.confirmed() - 1);

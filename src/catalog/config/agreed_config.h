@@ -13,6 +13,8 @@ namespace prefixsort {
 // Among a bundle's secrets, but never a file: the created tokens that nodes have put in doubt. They are
 // refused until the operator vouches for them.
 constexpr const char* kDoubtedGrantsName = "doubted-grants";
+// Likewise, and there only once a token has been created since. The old ones may then be meant to stay ended.
+constexpr const char* kSupersededName = "doubted-grants-superseded";
 
 // What a node runs: the last bundle that it has from the keepers, and a lease that shows it to be current.
 // An edit of the host's cluster file changes neither (journal/agreed-configuration.md). Thread-safe, and the

@@ -31,8 +31,8 @@ def show(control):
     tokens["new"] = create("new")
     c.attempt("token", "revoke", "revoked", show=True)
     said = c.attempt("cluster", "sync", show=True)[2]
-    if not control and (statuses()["kept"] != {401} or "--authority-key" not in said):
+    if not control and (statuses()["kept"] != {401} or "--revive-tokens" not in said):
         return True, f"a plain sync says {said!r}, and the tokens get {statuses()}"
-    c.must("cluster", "sync", "--authority-key", c.admin + ".ca-key.pem")
+    c.must("cluster", "sync", "--revive-tokens", "--authority-key", c.admin + ".ca-key.pem")
     is_right = wait(lambda: statuses() == {"kept": {200}, "revoked": {401}, "new": {200}}, 10)
     return not is_right, f"the tokens get {statuses()}"
