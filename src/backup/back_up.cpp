@@ -86,7 +86,7 @@ class Attempt {
       write();
       const bool is_first = publish();
       unmark();
-      if (is_first) steps_.record_as_last(backup_);
+      if (is_first) steps_.record_as_last(backup_, index_);
       if (is_first) return result_;
     } catch (const Error& error) {
       const pb::BackupIndex now = list_backups(client_, options_.place).index;

@@ -37,9 +37,21 @@ bool is_before(const pb::Backup& newest, const pb::LastBackup& own) {
          (own.series() == newest.series() && own.number() >= newest.number());
 }
 
+constexpr std::string_view kSeriesPlace = "series ";
+
+// What copies of a place have in common: the series, or the ids of recent backups that have none.
+std::set<uint64_t> series_of(const pb::BackupIndex& index) {
+  constexpr int kRecentBackups = 16;
+  std::set<uint64_t> series = {newest_backup(index).series()};
+  for (const pb::Backup& backup : index.backups() | std::views::reverse | std::views::take(kRecentBackups))
+    if (backup.series() == 0) series.insert(backup.id());
+  series.erase(0);
+  return series;
+}
+
 pb::Request series_request(uint64_t series) {
   pb::Request request;
-  request.mutable_last_backup()->set_place(fmt::format("series {:x}", series));
+  request.mutable_last_backup()->set_place(fmt::format("{}{:x}", kSeriesPlace, series));
   return request;
 }
 
@@ -59,7 +71,7 @@ pb::BackupReply BackupSteps::run() {
   auto reply = parse<pb::BackupReply>(work.run_one(request(), step.has_publish() ? nullptr : warns));
   if (step.list()) {
     resolved_place_ = reply.place();
-    own_ = find_own_last(newest_backup(reply.index()).series());
+    own_ = find_own_last(reply.index());
   }
   return reply;
 }
@@ -77,7 +89,7 @@ void BackupSteps::run_all(const std::map<uint64_t, NodeId>& tasks,
 
 pb::BackupIndex BackupSteps::find_newest() {
   Sightings seen = look();
-  own_ = find_own_last(newest_backup(seen.index).series());
+  own_ = find_own_last(seen.index);
   if (is_before(newest_backup(seen.index), own_)) seen = look();  // that one may have been made just now
   if (step.restores() && !seen.last.empty()) admit_readers(newest_backup(seen.index), seen.last);
   return seen.index;
@@ -126,10 +138,10 @@ std::vector<pb::Request> BackupSteps::last_backup_requests() const {
   return requests;
 }
 
-pb::LastBackup BackupSteps::find_own_last(uint64_t series) const {
+pb::LastBackup BackupSteps::find_own_last(const pb::BackupIndex& index) const {
   std::vector<pb::Request> requests = last_backup_requests();
   // The name may be a second mount, or a copy that this cluster has never backed up to, or has left.
-  if (series != 0) requests.push_back(series_request(series));
+  for (const uint64_t series : series_of(index)) requests.push_back(series_request(series));
   pb::LastBackup own;
   for (const pb::Request& request : requests) {
     const auto last = work.client().ask<pb::LastBackup>(request);
@@ -138,9 +150,11 @@ pb::LastBackup BackupSteps::find_own_last(uint64_t series) const {
   return own;
 }
 
-void BackupSteps::record_as_last(const pb::Backup& backup) {
+void BackupSteps::record_as_last(const pb::Backup& backup, const pb::BackupIndex& before) {
   std::vector<pb::Request> requests = last_backup_requests();
-  requests.push_back(series_request(backup.series()));
+  std::set<uint64_t> all_series = series_of(before);
+  all_series.insert(backup.series());
+  for (const uint64_t series : all_series) requests.push_back(series_request(series));
   for (pb::Request& request : requests) {
     pb::LastBackup& last = *request.mutable_last_backup();
     last.set_root_identity(step.root().identity());
@@ -153,11 +167,11 @@ void BackupSteps::record_as_last(const pb::Backup& backup) {
 
 std::string BackupSteps::describe_gap(const pb::Backup& newest) const {
   if (!is_before(newest, own_)) return "";
+  const char* where = own_.place().starts_with(kSeriesPlace) ? "there or in a copy of that place" : "there";
   return fmt::format(
       "the nodes see {} in {}, but this cluster has since made backup {} {}: check their mounts or endpoints",
       newest.number() == 0 ? "no backup" : fmt::format("backup {} as the newest", newest.number()),
-      step.place(), own_.number(),
-      own_.number() > newest.number() ? "there" : "in another copy of that place");
+      step.place(), own_.number(), own_.number() > newest.number() ? where : "in another copy of that place");
 }
 
 void BackupSteps::rule_out_old_copy(const pb::Backup& newest) const {

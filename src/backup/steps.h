@@ -20,7 +20,7 @@ class BackupSteps {
   // on, only those that see this index or a later one get a restore's work.
   pb::BackupIndex find_newest();
   // Every node may see an old copy of the place. Only the cluster that made a later backup there can tell.
-  void record_as_last(const pb::Backup& backup);
+  void record_as_last(const pb::Backup& backup, const pb::BackupIndex& before);
   // Both for a place that has just been listed. The text is empty unless it is such a copy.
   std::string describe_gap(const pb::Backup& newest) const;
   void rule_out_old_copy(const pb::Backup& newest) const;
@@ -37,7 +37,7 @@ class BackupSteps {
   pb::Request request() const;
   Sightings look();
   std::vector<pb::Request> last_backup_requests() const;
-  pb::LastBackup find_own_last(uint64_t series) const;
+  pb::LastBackup find_own_last(const pb::BackupIndex& index) const;
   void admit_readers(const pb::Backup& newest, const std::map<NodeId, pb::Backup>& last_seen);
   bool are_most_witnesses(bool has_backups) const;
 
