@@ -88,6 +88,10 @@ void ConfigSync::note_other_history(const pb::ConfigBundle& bundle, NodeId sende
 
 bool ConfigSync::is_contested() const { return boot_ms() < contested_until_ms_; }
 
+bool ConfigSync::is_storing() {
+  return is_tending_folder_ || !std::unique_lock(mutex_, std::try_to_lock).owns_lock();
+}
+
 void ConfigSync::extend_lease(int64_t asked_ms, int64_t lease_ms) {
   if (!is_contested()) agreed_.extend_lease(asked_ms, lease_ms);
 }
@@ -254,6 +258,7 @@ std::optional<ClusterFile> ConfigSync::find_withheld_file() try {
 }
 
 void ConfigSync::step(const Office& office) {
+  is_tending_folder_ = false;  // the last step may have thrown
   const int64_t began_ms = boot_ms();
   send_to_laggard();
   const int64_t doubted_ms = clock_doubted_ms;
@@ -283,8 +288,10 @@ void ConfigSync::step(const Office& office) {
   // One that seems absent may run, on a file so old that it names no node to ask.
   if (const Ids absent = leads ? office.long_absent() : Ids(); !absent.empty())
     ask(absent[random_id() % absent.size()]);
+  is_tending_folder_ = true;
   if (is_keeper(*cluster, self_)) store_first_unheard(*cluster);
   mend_folder(*cluster);
+  is_tending_folder_ = false;
 }
 
 // Each node calls the keepers as it starts. So they can tell one that has died from one that has yet to

@@ -33,6 +33,9 @@ class ConfigSync {
   // have a later one of another history.
   bool is_disputed() const { return is_disputed_ || agreed_.is_shut_out() || is_contested(); }
 
+  // Whether a thread is at the cluster's folder just now, to store or mend something. Never blocks.
+  bool is_storing();
+
   struct Office {
     NodeId leader = kNoNode;
     std::function<bool()> is_held;     // by this node, whose term has surely not run out
@@ -66,6 +69,7 @@ class ConfigSync {
   const NodeId self_;
   std::mutex mutex_;  // for claims, and for taking bundles
   std::atomic<bool> is_disputed_ = false;
+  std::atomic<bool> is_tending_folder_ = false;
   std::atomic<int64_t> next_ms_ = 0;
   std::map<NodeId, int64_t> contested_ms_;  // when each keeper last offered a later bundle of another history
   std::atomic<int64_t> contested_until_ms_ = 0;

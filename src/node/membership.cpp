@@ -17,6 +17,8 @@ namespace prefixsort {
 namespace {
 
 const int64_t kProcessStartMs = []() noexcept { return steady_ms(); }();
+constexpr int64_t kHungFolderMs = 10'000;
+constexpr int64_t kSlowFolderMs = 1000;  // a new leader may have to store a bundle before it can serve
 
 // A thousand TLS handshakes at once swamp etcd, and their retries keep it down. So the keepers turn to it,
 // and of the rest about a dozen at a time.
@@ -180,13 +182,11 @@ bool Membership::can_read_secrets(const ClusterFile& cluster) {
 // The threads that follow elections and renew the lease on the secrets both wait for that folder. So this
 // node would keep its office, but soon accept no token.
 void Membership::resign_if_folder_hangs() {
-  constexpr int64_t kHungMs = 10'000;
+  const int64_t step_ms = tick_ms(node_.cluster.get()->nodes.size());
+  storing_ms_ = config_.is_storing() ? storing_ms_ + step_ms : 0;
   int64_t waited_ms = looking_ms_;
-  if (waited_ms < 0 ||
-      !looking_ms_.compare_exchange_strong(waited_ms,
-                                           waited_ms + tick_ms(node_.cluster.get()->nodes.size())) ||
-      waited_ms < kHungMs || leader_ != node_.self.node)
-    return;
+  if (waited_ms >= 0 && !looking_ms_.compare_exchange_strong(waited_ms, waited_ms + step_ms)) waited_ms = 0;
+  if (std::max(waited_ms, storing_ms_.load()) < kHungFolderMs || leader_ != node_.self.node) return;
   const std::lock_guard lock(mutex_);
   if (own_term_ != nullptr) own_term_->end("the disk with the cluster's folder hangs");
   leader_ = kNoNode;
@@ -239,7 +239,7 @@ bool Membership::may_campaign(const ClusterFile& cluster) const {
   const bool defers = departed_ == kNoNode && cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
   return !self.drained && !hang_watch().hangs(Storage::kOwn) && reads_secrets_ && !config_.is_disputed() &&
-         steady_ms() >= next_campaign_ms_ &&
+         storing_ms_ < kSlowFolderMs && steady_ms() >= next_campaign_ms_ &&
          (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(pace(cluster)));
 }
 

@@ -84,6 +84,8 @@ class Membership {
   bool reads_secrets_ = true;
   // How long a look at the secrets has been under way, in ticks so that a pause does not count; or -1.
   std::atomic<int64_t> looking_ms_ = -1;
+  // Likewise, how long every tick has found a write to their folder under way.
+  std::atomic<int64_t> storing_ms_ = 0;
   std::mutex answer_mutex_;
   std::string heartbeat_answer_;  // the last; see LeaderEnv
   std::mutex mutex_;
