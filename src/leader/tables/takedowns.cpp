@@ -258,6 +258,11 @@ void add_restored_takedowns(LeaderContext& context, const std::string& table, co
   Ids left_out;
   uint64_t job = 0;
   for (uint64_t at = 0; at < restored.count(); ++at) {
+    // The whole cluster may have been restored to before this commit, whose takedowns have outlasted that.
+    if (records.takedowns_by_request().contains(restored.first_request() + at)) {
+      left_out.push_back(at);
+      continue;
+    }
     const auto found = records.staged_takedowns().find(restored.first_request() + at);
     if (found == records.staged_takedowns().end())
       fail(Fault::kMissing, "the cluster has lost some of the backup's takedowns; restore it again");
@@ -269,6 +274,7 @@ void add_restored_takedowns(LeaderContext& context, const std::string& table, co
       lists[staged.digest] = staged.listed_bytes;
     }
   }
+  if (job == 0) return;
   restored.set_first_id(last_id(records, table) + 1);
   *restored.mutable_left_out() = to_id_set(left_out);
   change.put("restored", job, restored);
