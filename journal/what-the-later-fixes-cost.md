@@ -124,6 +124,35 @@ Backups and many files ran on 25896969.
 
 A backup of 1G takes a fifth longer, and a night on 50,000 files about a tenth, which is within the runs' spread.
 
+## Release 0.9.0
+
+The same method, on new input. Nights ran on 5af9cf2d with `--seed 91`, and the rest on 28920eb7, backups with `--seed 93`. The last run of the second was short of CPU on its host.
+
+| Figure | Size | 0.8.0 | With the fixes |
+|---|---|---|---|
+| First night, s | 32M | 0.32, 0.32, 0.33 | 0.36, 0.38, 0.30 |
+| | 2G | 3.07, 2.95, 2.77 | 3.11, 2.86, 2.69 |
+| Appended night, s | 32M | 0.12, 0.11, 0.11 | 0.14, 0.18, 0.17 |
+| | 2G | 0.70, 0.75, 0.64 | 0.70, 0.76, 0.79 |
+| Rewritten night, s | 32M | 0.14, 0.19, 0.14 | 0.22, 0.16, 0.20 |
+| | 2G | 1.43, 1.38, 1.16 | 1.32, 1.36, 1.21 |
+| `/keys` a second | 8M | 54,455, 47,021, 49,845 | 29,986, 33,395, 31,604 |
+| | 400M | 36,068, 27,813, 36,117 | 25,555, 23,983, 13,902 |
+| `/cdx` a second | 8M | 47,073, 40,022, 42,045 | 25,542, 32,868, 31,143 |
+| | 400M | 30,846, 28,288, 33,377 | 25,867, 22,675, 15,596 |
+| Median ms, at 1,000 a second | 8M | 0.18, 0.19, 0.19 | 0.37, 0.33, 0.38 |
+| | 400M | 0.25, 0.25, 0.24 | 0.42, 0.35, 0.49 |
+| Posts a second, one writer | 8M | 23, 16, 19 | 18, 19, 14 |
+| | 256M | 15, 15, 15 | 14, 15, 14 |
+| 32 writers | 8M | 284, 266, 289 | 263, 279, 158 |
+| | 256M | 245, 255, 282 | 261, 265, 243 |
+| Backup of 1% more, s | 32M | 0.22, 0.15, 0.12 | 0.14, 0.16, 0.21 |
+| | 1G | 0.79, 0.34, 0.69 | 0.92, 0.85, 0.84 |
+| Restore, s | 32M | 0.16, 0.17, 0.18 | 0.18, 0.15, 0.18 |
+| | 1G | 1.55, 1.48, 1.61 | 1.67, 1.77, 1.50 |
+
+By the medians, a cluster answers 26 to 37% fewer look-ups a second. A small night takes 40 to 60 ms longer, a large appended one 9% longer, and a backup of 1G 23% longer. Appends change by under a tenth.
+
 ## Not timed
 
-S3, `verify`, repairs, moves, changes of the cluster, `--local` nights with many files, new files on NFS or FUSE (which are read twice), posts to `/outback` with a token that may write, and `takedown add`.
+S3, `verify`, repairs, moves, changes of the cluster, `--local` nights with many files, new files on NFS or FUSE (which are read twice), posts to `/outback` with a token that may write, `takedown add`, `ls`, `cat`, exports, and the rewriting of ranges that have lost keys.

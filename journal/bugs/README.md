@@ -23,6 +23,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A file that is moved during a listing is lost](file-moved-during-listing-is-lost.md)
 - [A file that is moved during a node's second look is lost](file-moved-in-second-look-is-lost.md)
 - [A sorted file that is moved to a down node is read again](file-moved-to-down-node-is-doubled.md)
+- [Folders before a literal step were neither timed nor watched](folder-dodges-unwatched-walks.md)
 - [A stale view with deleted files wins while folders arrive](fuller-stale-view-fails-busy-job.md)
 - [A file that grows while a `--local` job waits fails it](growing-file-fails-waiting-local-job.md)
 - [A line added to a common file doubled the table](grown-common-file-doubles-table.md)
@@ -48,12 +49,14 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [The only fresh machine is silent, and a job commits short](paused-fresh-machine-commits-short.md)
 - [Two files with one inode number are taken for one](pooled-disks-lose-a-file.md)
 - [A queued job read a node that had been retired](queued-job-reads-retired-node.md)
+- [A folder that was renamed above the input root mixed two releases](renamed-folder-above-root-mixes-copies.md)
 - [A renamed folder mixed two releases where machines have copies](renamed-folder-mixes-copies.md)
 - [Another account's mapped write commits as a blend](resting-mapped-write-commits-blend.md)
 - [A night lacked the keys of a node that was drained while down](retired-node-input-left-out.md)
 - [A rewrite within one second commits as a blend](rewrite-within-a-second-commits-blend.md)
 - [A file that is rewritten during an upload or a load commits as a blend](rewritten-file-commits-as-a-blend.md)
 - [An S3 object that is moved during a listing is lost](s3-object-moved-during-listing-is-lost.md)
+- [A short-lived folder without input failed a job](short-lived-folder-fails-job.md)
 - [A brief mapped write commits as a blend](short-mapping-commits-blend.md)
 - [A crawling machine earned more time by its own slow answer](slow-answer-earns-witness-more-time.md)
 - [One crawling mount holds up the listing of busy input](slow-witness-holds-up-busy-job.md)
@@ -125,6 +128,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 - [One machine's later snapshot brought a revoked token back](abandoned-secrets-undo-revocation.md)
 - [A drain hung behind a keeper that was down](add-makes-dead-node-keeper.md)
+- [`cluster add` took a dead host for one that had yet to start](add-takes-newest-host-for-unstarted.md)
 - [Hosts that were added without a quorum undid a revocation](added-hosts-outvote-revocation.md)
 - [A change that began in a network cut brought back a revoked token](change-across-healed-cut-revives-token.md)
 - [Two changes of the cluster looked done a moment too early](change-looks-done-too-early.md)
@@ -137,6 +141,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [`cluster down` on a copy stopped the original](down-on-hot-copy-stops-original.md)
 - [`cluster drain` sent an edit that nobody had synced](drain-sends-unsent-edit.md)
 - [A node stayed down after an `add` on its host gave way](dropped-add-keeps-node-down.md)
+- [A change before `cluster sync` ended the tokens that were in doubt](early-change-ends-doubted-tokens.md)
 - [A client's unedited copy undid an edit that was made before the first start](early-copy-undoes-first-edit.md)
 - [An edit put both copies on one host](edit-puts-both-copies-on-one-host.md)
 - [The certificate did not name a host whose address was edited](edited-address-lacks-certificate.md)
@@ -157,6 +162,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [An interrupted move of keepers left revocations needing the former ones](interrupted-move-needs-former-keepers.md)
 - [An interrupted `rotate` kept the old tokens, or cut the nodes off from etcd](interrupted-rotation.md)
 - [A node that was out of descriptors kept a revoked token](lack-of-descriptors-keeps-revoked-token.md)
+- [Tokens in doubt came back unasked](last-revocation-revives-doubted-tokens.md)
 - [`load --local` took its nodes from the client's stale file](load-takes-nodes-from-stale-file.md)
 - [In a one-machine cluster, a stale edit undid a change](local-stale-edit-undoes-change.md)
 - [`sync` accepted too low a `memory_bytes` on a local cluster](local-sync-lowers-memory.md)
@@ -183,6 +189,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A new address for a host with an etcd member stopped that member](renumbered-hosts-stop-etcd.md)
 - [`cluster replace` made a dead node a keeper](replace-picks-dead-sibling.md)
 - [HTTP requests went on after their token had ended](request-outlives-its-token.md)
+- [A restore in place revived a revoked token](restore-in-place-revives-revoked-token.md)
 - [A node that was drained while down was left out of every night after its return](returned-node-stays-retired.md)
 - [A returning host undid the commands that it had missed](returning-host-undoes-commands.md)
 - [Cluster commands that ran as root left secrets which the node could not read](root-leaves-unreadable-secrets.md)
@@ -299,15 +306,19 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [One dead node cost a small job all of `--patience`](dead-node-costs-all-patience.md)
 - [A lost node failed a merge with a long removal list](dead-node-fails-merge-with-removals.md)
 - [One long-dead machine slowed every election](dead-node-slows-every-election.md)
+- [A delete at a node whose disk hung stopped its table](delete-at-hung-node-stops-table.md)
 - [Delete behind slow append stops posts](delete-behind-slow-append-stops-posts.md)
 - [A delete beside small posts stopped both](delete-beside-small-posts-stops-both.md)
 - [A delete held posts behind other tables' jobs](delete-holds-posts-behind-other-tables.md)
 - [A drain stopped posts until all was copied](drain-stops-posts-until-all-is-copied.md)
 - [A disk that died under a load failed it at once](dying-disk-fails-local-load.md)
 - [The first append waited for other tables' sorts](first-append-waits-for-other-sort.md)
+- [A leader that could read its cluster folder, but not write it, stopped the cluster](frozen-cluster-folder.md)
+- [A leader that was frozen with its clocks answered from old records](frozen-leader-answers-from-old-records.md)
 - [A machine that was frozen with its clocks accepted a revoked token](frozen-vm-accepts-ended-token.md)
 - [A machine that was frozen with its clocks served stale reads](frozen-vm-serves-stale-reads.md)
 - [A short cut ended all reads until etcd returned](healed-cut-ends-leaderless-reads.md)
+- [A leader whose cluster folder hung stopped the cluster](hung-cluster-folder.md)
 - [Long lists hang on a node whose disk hangs](hung-disk-hangs-long-lists.md)
 - [Look-ups hang on a node whose disk hangs](hung-disk-hangs-lookups.md)
 - [One hung disk of three held a job](hung-disk-of-three-holds-job.md)
@@ -369,11 +380,14 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A short pause of two nodes fails an upload that is wholly stored](short-pause-fails-stored-upload.md)
 - [A slow link to etcd's leader costs a sound leader its office](slow-etcd-link-deposes-leader.md)
 - [A slow large append stopped the small ones](slow-large-append-stops-small-ones.md)
+- [Links that slow down under copies cost etcd its quorum](slowed-links-cost-etcd-its-quorum.md)
 - [A sort of two named pipes never ended](sort-of-two-pipes-never-ends.md)
 - [A spread table was read at a crawl while there was no leader](spread-download-crawls-without-leader.md)
 - [Reads of a spread table that had lost a node waited for an election](spread-reads-wait-for-election.md)
 - [A very slow HTTPS upload is closed](steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](steady-slow-transfer-is-closed.md)
+- [A node whose log was stuck never restarted its etcd member](stuck-log-stops-etcd-restart.md)
+- [Over thin links, an etcd member with an empty disk never rejoined](thin-link-member-never-rejoins.md)
 - [A node that could not be called delayed every change](uncallable-reader-delays-changes.md)
 - [A node that could not be dialled cost a job 49 s](undiallable-node-costs-a-job.md)
 - [A `--local` job waited for ever for a node that could not be dialled](undiallable-node-outlasts-patience.md)
@@ -385,13 +399,17 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 ## Memory or turns had no limit
 
 - [Waits for a job whose clients had gone made a node refuse reads](abandoned-waits-refuse-lookups.md)
+- [The ids of recent appends can refuse new ones](append-ids-refuse-appends.md)
 - [The logs of appends outgrew their table](append-logs-outgrow-the-table.md)
 - [Backups beside restores passed the memory limit](backup-beside-restore-passes-memory.md)
 - [A backup over HTTP passed the memory limit](backup-of-long-bounds.md)
 - [`collapse` on long lines was in no budget](collapse-takes-memory.md)
+- [Every `/outback` delete listed all jobs](delete-lists-all-jobs.md)
+- [A delete among many captures of one second took minutes](delete-within-one-second-is-quadratic.md)
 - [Each read held two copies of a takedown](each-read-copies-the-takedown.md)
 - [An export held a takedown once for each part](exports-copy-takedown-per-part.md)
 - [A reader's filter ran for good, or took ten times `--memory`](filter-never-ends.md)
+- [A flood of slow clients refuses long look-ups](flood-of-slow-lookups-refuses-lookups.md)
 - [A full leader with long keys passes `--memory`](full-leader-passes-memory.md)
 - [Requests with no token took any amount of memory](heads-take-any-memory.md)
 - [The list of jobs could outgrow its message](job-list-outgrows-its-message.md)
@@ -422,6 +440,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Slow clients of look-ups refused other look-ups](slow-lookups-refuse-lookups.md)
 - [Readers behind one slow link slow the whole cluster](slow-readers-block-lookups.md)
 - [Slow small downloads refuse look-ups](slow-small-downloads-refuse-lookups.md)
+- [On small nodes, appends waited for other tables' sorts](small-nodes-append-waits-for-sort.md)
 - [A small table or part waited for slow downloads](small-part-waits-for-transfers.md)
 - [`sort` holds a zstd window for each input](sort-holds-many-zstd-windows.md)
 - [`sort` of very long keys needs a little more scratch than its input](sort-long-keys-pass-scratch.md)
@@ -442,6 +461,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 ## A request acted twice, or out of order with another
 
+- [A delete overtakes a post whose client has hung up](abandoned-post-overtaken-by-delete.md)
 - [A repeat that was delayed before its first look was stored twice](cut-off-repeat-is-doubled.md)
 - [A delete behind a job left its captures](delete-behind-job-leaves-capture.md)
 - [A deposed leader went on serving old versions and taken-down keys](deposed-leader-serves-stale-reads.md)
@@ -449,6 +469,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [An identical retry was refused](identical-retry-refused.md)
 - [`If-Match` overwrote a table that had another ETag](if-match-passes-to-another-table.md)
 - [`--if-version` passed on another table of the same name](if-version-passes-to-another-table.md)
+- [A late post by HTTP/1.0, or from a client that was cut off, undid a delete](late-plain-post-undoes-delete.md)
 - [A late post undid a delete, and a late delete a post](late-post-undoes-delete.md)
 - [A lift during an upload applies to half the input](lift-during-upload-commits-half.md)
 - [After a `lift`, every night lacked the keys](lifted-keys-never-return.md)
@@ -461,8 +482,10 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A queued `merge` committed across a `rollback` or `rm`](queued-merge-survives-rollback.md)
 - [A refused post was committed later](refused-post-is-committed-later.md)
 - [A refused upload hid a later commit from the metrics](refused-upload-hides-later-commit.md)
+- [A late post undid a delete if its retry had other lines](regrouped-retry-lets-post-undo-delete.md)
 - [The repeat of a committed restore failed](repeat-of-committed-restore-fails.md)
 - [A repeated restore named the wrong backup](repeated-restore-names-wrong-backup.md)
+- [A rollback that had acted was reported as refused](repeated-rollback-finds-no-table.md)
 - [Replacing a takedown lets a slow reader print its keys](replaced-takedown-leaks-keys.md)
 - [A resent `view create` undid a `view rm`](resent-view-create-undoes-rm.md)
 - [A restored append was called discarded](restored-append-is-called-discarded.md)
@@ -497,9 +520,11 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [With no fault, a merge failed every time: "the bound cannot pay"](merge-cannot-pay-with-no-fault.md)
 - [A merge counted its dropped input as added and removed](merge-counts-dropped-input-as-changed.md)
 - [A new leader called an earlier restart a crash](new-leader-calls-earlier-restart-crash.md)
+- [Resets from the leader's machine alone failed an upload](one-rejecting-link-fails-upload.md)
 - [A new leader counted repeated bytes as first trips](paused-leader-hides-repeats.md)
 - [`per_node` had no input after a late change of leader](per-node-input-zero-after-leader-change.md)
 - [`job status` does not say why a fourth job waits](queued-job-names-no-cause.md)
+- [The repeat of an export failed if its notes were being cleared](repeat-fails-while-notes-are-cleared.md)
 - [`repeated_bytes` missed ranges after all nodes restarted](repeated-bytes-miss-restarts.md)
 - [A report counts bytes that a fresh cut holds up](report-counts-bytes-of-fresh-cut.md)
 - [A report counted bytes that were stuck behind a cut](report-counts-bytes-stuck-at-cut.md)
@@ -581,6 +606,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A resume key skipped a capture](resume-key-skips-a-capture.md)
 - [A revisit had another original on a page](revisit-differs-between-pages.md)
 - [Filters ran before `resolveRevisits`](revisits-resolved-after-filter.md)
+- [A post was refused for repeated lines that its table did not have](rewritten-range-refuses-post.md)
 - [Seeks read all hidden lines](seek-reads-all-hidden-lines.md)
 - [A space in a WARC's name moved a CDX line's fields](space-in-warc-name-shifts-columns.md)
 - [Spaces shifted the seven columns](spaces-shift-seven-columns.md)
@@ -677,6 +703,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A damaged list of takedowns was dropped by the next backup](damaged-list-drops-takedowns.md)
 - [A failed backup's claim blocked all later ones](failed-backup-blocks-all-later-ones.md)
 - [A failed backup of a live table filled its place](failed-backup-of-live-table-fills-its-place.md)
+- [A place that backups had left was restored as the latest](former-place-restores-old-backup.md)
 - [A place that was named through a link was restored from an old mount](linked-place-restores-old-mount.md)
 - [A place inside another stopped that one's backups](nested-place-breaks-other-tables-backups.md)
 - [One machine's misreading failed every restore](one-hosts-bad-cache-fails-restore.md)
@@ -690,8 +717,10 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Removing a table failed its running backup](rm-fails-running-backup.md)
 - [The cluster that made a backup restored an older copy of its place](same-cluster-restores-old-copy.md)
 - [An old copy was restored through a second mount](second-mount-restores-old-backup.md)
+- [A slow backup overwrote the record of a later one](slow-backup-hides-later-one.md)
 - [A stray folder stopped all clearing](stray-folder-stops-clearing.md)
 - [A lost mount left a confirmed backup without a piece](unmount-during-backup-loses-its-piece.md)
+- [A table's restore failed after the whole cluster was restored](whole-restore-fails-open-restore-job.md)
 
 ## A takedown or a token covered too much or too little
 
@@ -699,28 +728,45 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [No backup had a view's takedown](backup-lacks-view-takedown.md)
 - [Carried takedowns barred all restores](backup-of-rebuilt-cluster-bars-restores.md)
 - [Counts tell a reader how many keys are hidden](counts-reveal-hidden-keys.md)
+- [A download that was cut off gave keys that were taken down](cut-off-download-outlives-takedown.md)
 - [The default input root held the cluster's secrets](default-input-root-has-the-secrets.md)
 - [`diff` forgot a takedown that one table had applied](diff-of-tables-forgets-applied-takedown.md)
 - [A download gave keys that were taken down after it began](download-outlives-takedown.md)
+- [An export appeared with keys that were taken down meanwhile](export-outlives-takedown.md)
 - [A failed restore added takedowns](failed-restore-adds-takedowns.md)
 - [A table's first night refused takedowns](first-night-refuses-takedown.md)
+- [A machine that is frozen through a whole rotation serves the old token](frozen-vm-misses-whole-rotation.md)
+- [A half-rotten copy of the takedowns counted as whole](half-rotten-takedowns-count-as-whole.md)
+- [Kept versions hold a removed key on the disks](kept-versions-hold-removed-key.md)
 - [Lifted takedowns stayed in backups](lifted-takedown-stays-in-backups.md)
+- [An old takedown broke off a slow client's changes](old-takedown-breaks-slow-changes.md)
 - [A rebuilt cluster's backup ended earlier takedowns](older-backup-loses-its-takedowns.md)
+- [Any takedown broke off slow XML answers](other-takedown-breaks-slow-xml.md)
 - [A page's takedown hid other pages' POST requests](page-takedown-hides-other-posts.md)
 - [Page takedown leaves its posts](page-takedown-leaves-its-posts.md)
 - [The manual's settings for pywb showed the token](pywb-setting-shows-the-token.md)
 - [A refused restore added takedowns](refused-restore-adds-takedowns.md)
 - [A download of a view that was made anew missed takedowns](remade-view-download-misses-takedown.md)
+- [A slow look-up of a view that was made anew missed takedowns](remade-view-lookup-misses-takedown.md)
 - [Removed keys stayed on the disks](removed-keys-stay-on-disk.md)
+- [A slow read of repeated keys gave keys that were taken down](repeated-keys-outlive-takedown.md)
+- [A restore's report lacked the bytes of its takedowns](restore-report-lacks-takedowns.md)
 - [Restored view takedown drops keys](restored-view-takedown-drops-keys.md)
+- [A rotten copy of the takedowns hid the sound ones](rotten-takedowns-hide-sound-copy.md)
+- [A slow `cat` gave keys that were taken down long before](slow-cat-outlives-takedown.md)
+- [A large sorted CDX answer gave lines that were taken down](sorted-answer-outlives-takedown.md)
+- [A slow client's look-up gave keys that were taken down meanwhile](spooled-lookup-outlives-takedown.md)
+- [What a stolen token had added outlasted a rotation](stolen-tokens-edit-outlasts-rotation.md)
 - [A token for one table read another table's backup](token-reads-other-tables-backup.md)
 - [The rights on a view went by its name](view-rights-go-by-its-name.md)
 - [A view counted equal takedowns twice](view-shares-takedown-limit.md)
 - [A takedown on a view left its tables open](view-takedown-leaves-tables-open.md)
+- [A read that had waited for its holders missed a takedown](waiting-read-misses-takedown.md)
 - [A write token read the cluster's token from another host](write-token-reads-other-hosts-secrets.md)
 
 ## A version or a file was wrongly kept, dropped or left unreadable
 
+- [An append committed a version that one machine could lose](append-commits-beside-single-copies.md)
 - [An append drops a version of an older table](append-drops-version-of-older-table.md)
 - [A verified backup of long CDX lines could not be restored](appended-long-line-spoils-backup.md)
 - [Discarded appends were kept for ever](discarded-appends-are-kept-for-ever.md)
@@ -747,9 +793,11 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 
 ## One release misread the work of another
 
+- [A place that the backups of 0.8.0 had left was restored as the latest](former-place-of-earlier-release-restores.md)
 - [Starting 0.7.0 on an upgraded cluster deleted both copies of ranges](going-back-one-release-deletes-table.md)
 - [An old client confirmed a nearly empty backup](old-client-makes-empty-backup.md)
 - [An old leader ignored a token's tables](old-leader-ignores-table-rights.md)
+- [A cluster that an earlier release restores forgets later takedowns](restore-by-earlier-release-drops-takedowns.md)
 - [The upgrade dropped keys that were hidden only in a view](upgrade-drops-keys-hidden-in-view.md)
 - [An upgrade failed an open job on tmpfs](upgrade-fails-open-job-on-tmpfs.md)
 - [A job that was open during an upgrade lost a file](upgrade-in-mid-sort-loses-a-file.md)
@@ -778,6 +826,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A lost cache fails a night that has an older new file](lost-cache-and-late-folder-fails-job.md)
 - [A lost cache fails a night](lost-cache-fails-a-night.md)
 - [A new cluster restores from an old copy of the backups](new-cluster-restores-old-copy.md)
+- [The nightly guide left a dead node needed](nightly-guide-leaves-dead-node-needed.md)
 - [An old job's error showed a listed key to the read-only token](old-job-error-quotes-key.md)
 - [Old releases destroy newer tables](old-releases-destroy-newer-tables.md)
 - [One old mount decided which backup was restored](one-old-mount-wins-restore.md)
@@ -785,6 +834,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Another table's appends delayed moves by ten minutes](other-tables-appends-delay-moves.md)
 - [A page behind blank lines committed as keys](page-behind-blank-lines-commits.md)
 - [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
+- [`cluster recover` printed lines of JSON](recover-prints-log-lines.md)
 - [Cluster commands exited 0 when every node refused them](refused-commands-exit-0.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](repeated-drain-exits-0.md)
 - [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
