@@ -22,6 +22,8 @@ from sorted_keys import as_lines, job_of, urls
 JOB_COUNTERS = ("sort", "replication", "mirror", "load")
 # With or without a job, a node that keeps a version's hashes but none of its files asks whether it is gone.
 VERSION_CHECK_BYTES = 36
+# Whatever a client asks, the leader reads another machine's clock before it answers, and more if one is late.
+CLOCK_ANSWER_BYTES = 41
 
 
 def random_keys(count):
@@ -151,10 +153,14 @@ def test_a_job_adds_no_upkeep(cluster):
     holders = {node for part in cluster.json("ls", "t", "--json")["parts"] for node in part["nodes"]}
     for name, steps in busy.items():
         allowed = {0} if name in holders else {0, VERSION_CHECK_BYTES}
+        with_clock = {size + CLOCK_ANSWER_BYTES for size in allowed}
         if audit.may_have_long_numbers(name):
             calls = 2 if name in holders else 3
             allowed = {size + more for size in allowed for more in range(calls + 1)}
-        assert {max(0, step - max(idle[name])) for step in steps} <= allowed, (name, idle, busy)
+            with_clock = {size + more for size in with_clock for more in range(calls + 2)}
+        beyond = [more for step in steps if (more := max(0, step - max(idle[name]))) not in allowed]
+        # The one request, `submit`, pays for one answer.
+        assert len(beyond) <= 1 and set(beyond) <= with_clock, (name, idle, busy)
 
 
 def test_replication_is_one_copy_of_the_keys_and_the_total_is_shown(shared_cluster):
