@@ -28,9 +28,9 @@ size_t first_to_pay(Layers stack, uint64_t times = 1) {
   return stack.size();
 }
 
-// The lowest delta that removes any key, or the stack's size. A new base waits a little.
+// The lowest delta that removes any key, or the stack's size.
 size_t first_removal(Layers stack) {
-  for (size_t at = 1; at < stack.size() && stack[0].age_ms >= hastened(kPurgeDelayMs); ++at) {
+  for (size_t at = 1; at < stack.size(); ++at) {
     if (removed_keys(stack, at) > 0) return at;
   }
   return stack.size();
@@ -113,8 +113,10 @@ std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks, boo
     };
     while (end < stack.size() && std::ranges::none_of(stacks, is_in_the_way)) ++end;
     const bool purges = first_to_pay(stack) >= end;
-    const size_t flattened = end > ripe && (may_purge || !purges) ? end : 0;
-    const bool is_urgent = first_to_pay(stack, 2) < end || (may_purge && first_removal(stack) < end);
+    // A new base waits a little, so that one rewrite serves a burst of removals.
+    const bool may_purge_it = may_purge && stack[0].age_ms >= hastened(kPurgeDelayMs);
+    const size_t flattened = end > ripe && (may_purge_it || !purges) ? end : 0;
+    const bool is_urgent = first_to_pay(stack, 2) < end || (may_purge_it && first_removal(stack) < end);
     if (flattened > 0) add({stack[end - 1].key, true, is_urgent, purges, stack[0].age_ms});
     for (const Tier& tier : tiers_of(stack, false)) {
       if (tier.end - tier.begin > 1 && tier.end > flattened)

@@ -128,6 +128,17 @@ TEST(Compaction, OneRemovedKeyLeavesOnceNoVersionHasIt) {
   }
 }
 
+TEST(Compaction, AMergeOnANewBaseDoesNotKeepARemovedKey) {
+  CompactedRange range(10'000'000);
+  const uint64_t removal = range.add(0, 0, 1);
+  range.kept = {removal, range.add(removal, 1)};
+  range.compact();
+  EXPECT_EQ(range.stack(removal)[0].keys, 10'000'000);
+  range.pass_a_day();
+  range.compact();
+  for (const uint64_t version : range.kept) EXPECT_EQ(range.stack(version)[0].keys, 9'999'999);
+}
+
 TEST(Compaction, MergesGoOnWhilePurgesMustWait) {
   CompactedRange range(10'000'000);
   range.kept = {range.add(range.add(range.add(0, 0, 1), 10), 10)};
