@@ -13,8 +13,10 @@ A key that a small job added shares a *bundle* with that job's deltas for other 
 
 The first fix bounded that cost by waiting until the file was a week old. Removed keys then stayed for a week or two, however little their rewrite would have cost.
 
+Two testers, models, found that the second fix often failed in a file's first minute. Its age also lifted the rule that no merge passes the lowest removal, so the next version's delta was merged with it, and the kept versions held each other up. The age now delays only the rewrite, which can cost readers one more layer.
+
 **What is left.** The keys stay longer if the kept versions [rest on different merges](kept-versions-hold-removed-key.md) of the same deltas.
 
-**Test.** The cases `removed-keys-stay-on-disk`, `removed-keys-stay-for-good` and `removed-key-stays-in-bundle`, and `compaction_test.cpp`.
+**Test.** The cases `removed-keys-stay-on-disk`, `removed-keys-stay-for-good`, `removed-key-stays-in-bundle`, `removed-keys-stay-in-bundle`, `removed-keys-stay-after-next-merge` and `append-keeps-removed-keys-on-disk`, and `compaction_test.cpp`.
 
 **Cost.** A range that loses keys every night is rewritten every night, in the background and without traffic. After the upgrade, each older range with removed keys is rewritten once. Not timed.
