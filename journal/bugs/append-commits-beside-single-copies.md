@@ -12,4 +12,4 @@ To narrow the promise to the posted lines was considered, and is no fix.
 
 **Test.** The case `append-commits-beside-single-copies`.
 
-**Cost.** After the loss of a machine, all posts to a table wait for its repair, as in 0.8.0, and get 503 if that takes over a minute. Posts that touch many ranges did so already. Not timed.
+**Cost.** After the loss of a machine, all posts to a table [wait for its repair](site-post-waits-for-whole-repair.md), as in 0.8.0, and get 503 if that takes over a minute. Posts that touch many ranges did so already. Not timed.
