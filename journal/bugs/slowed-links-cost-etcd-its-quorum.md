@@ -8,4 +8,4 @@ Seen in a run of all cases. **It is open.** Nothing is lost.
 
 **Not tried.** A window that shrinks while idle would make every job start slowly, and would not help a link that slows in mid-copy. Closing the connections of a window that proves far too large would.
 
-**Test.** That case, unchanged, is marked as one that can miss. The bug that it was [written for](disks-called-full-by-past-refusals.md) has a unit test that always fails without its fix.
+**Test.** `slowed-links-cost-etcd-its-quorum` takes the same steps, is marked as one that can miss, and shows only this failure. At first the older case had that mark, which also excused the bug that it was [written for](disks-called-full-by-past-refusals.md). It has none now, and is set up anew only if the drain fails for lack of a quorum and names no full disk.

@@ -6,13 +6,14 @@ import glob
 import os
 import time
 
-from cases.rig.basics import say, shell
+from cases.rig.basics import need_luck, say, shell
 from cases.rig.disks import fill_up
 from cases.rig.inputs import random_keys
 from cases.rig.machines import MachineCluster
 
 
-def show(control):
+def drain_after_freeing(control):
+    """Returns whether the drain failed, whether only for lack of etcd's quorum, and what was seen."""
     c = MachineCluster(4, own_disks=True)
     c.must("submit", "t", "--shared", random_keys("100M")[0], "--mirror", "before-commit")
     time.sleep(3)
@@ -32,4 +33,12 @@ def show(control):
     arrived = sum(map(os.path.getsize, glob.glob(f"{c.data}/n?/scratch/*.upload")))
     free = min(os.statvfs(disk).f_bavail * os.statvfs(disk).f_frsize for disk in disks)
     say(f"{arrived >> 10} KiB of copies have arrived, and each disk has {free >> 20} MiB free")
-    return status not in (0, None), f"with {free >> 20} MiB free, the drain exits {status}: {said[-400:]}"
+    failed = status not in (0, None)
+    lost_quorum = status == 1 and "etcd has no quorum" in said.splitlines()[-1] and "No space" not in said
+    return failed, lost_quorum, f"with {free >> 20} MiB free, the drain exits {status}: {said[-400:]}"
+
+
+def show(control):
+    failed, lost_quorum, saw = drain_after_freeing(control)
+    need_luck(not lost_quorum, saw)  # `slowed_links_cost_etcd_its_quorum` shows that bug
+    return failed, saw
