@@ -180,6 +180,7 @@ DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
         [takedown(22), cat(22, KEYS["new"]), cat(24, shown("new")), cat(24, shown("old"), version=1)],
         [takedown(22), lift(24), cat(26, KEYS["new"])],
         [takedown(22), overtaken(22, KEYS["new"][:9])],
+        [takedown(22, removed=[KEYS["old"][-1].hex()]), overtaken(22, []) | {"version": 1}],
         [at(0, "only_hold_ups"), command("rm", 22), *MISSED_ITS_TABLE],
         [*DROPPED, cat(38, shown("old"))],
         [*KEPT_HIDDEN, cat(38, MERGED)],
@@ -289,11 +290,20 @@ def test_an_honest_record_passes(events):
         ("progress", [takedown(22, removed=[b"no key".hex()]), overtaken(22, KEYS["new"][:9])]),
         ("progress", [takedown(22, removed=[KEYS["new"][0].hex()]), overtaken(22, KEYS["new"][:-1])]),
         ("progress", [takedown(22), overtaken(22, [], "--prefix", "no key")]),
+        ("history", [takedown(22, removed=[KEYS["old"][-1].hex()]), overtaken(22, [])]),
         ("progress", [{"kind": "exit", "end": 50, "node": "n0", "code": -6, "log": ""}]),
     ],
 )
 def test_a_forged_record_is_caught(promise, events):
     assert promise in {finding.partition(":")[0] for finding in Checker(HISTORY + events).check()}
+
+
+@pytest.mark.parametrize(("part", "is_excused"), [("0", False), ("1", True)])
+def test_a_takedown_excuses_only_a_read_of_its_part(part, is_excused):
+    parts = [{"keys": len(keys), "bytes": len(as_text(keys))} for keys in (KEYS["new"][:9], KEYS["new"][9:])]
+    listing = command("ls", 20.5, json={"job": "new", "parts": parts})
+    events = [listing, takedown(22, removed=[KEYS["new"][-1].hex()]), overtaken(22, [], "--part", part)]
+    assert (Checker(HISTORY + events).check() == []) == is_excused
 
 
 @pytest.mark.parametrize(

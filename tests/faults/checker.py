@@ -1,5 +1,6 @@
 """Holds a record to the promises in docs/promises.md. It knows only the commands and their output."""
 
+import functools
 import math
 import re
 from collections import Counter, defaultdict
@@ -17,11 +18,12 @@ from .answers import (
     verdict_of,
 )
 from .crashes import Crashes
-from .history import explain
+from .history import Step, explain
 from .inputs import as_text
 from .model import Version, named_by, select, without
 from .record import Event
-from .steps import Steps
+from .steps import Steps, observing
+from .table import Lineage
 
 Findings = Iterator[str]
 
@@ -146,9 +148,10 @@ class Checker:
 
     def check_histories(self) -> Findings:
         for name in {event["table"] for event in self.commands if "table" in event}:
-            found = explain(
-                [step for e in self.commands if e.get("table") == name if (step := self.steps.of(e))]
-            )
+            events = [event for event in self.commands if event.get("table") == name]
+            steps = [step for event in events if (step := self.steps.of(event))]
+            failed = (event for event in events if event["code"] == 1 and TAKEN_DOWN in event["errors"])
+            found = explain(steps + [self.opening(read) for read in failed if read["must_succeed"]])
             if found.stuck:
                 yield f"no order of changes explains {found.stuck.label}; {name} was {found.states[-1]}"
             for table in found.states:
@@ -304,11 +307,25 @@ class Checker:
         if event["kind"] == "submit":
             return is_merge(event) and (found_no_table(event) or self.was_undone(event, event["start"]))
         if TAKEN_DOWN in event["errors"]:
-            return self.was_overtaken(event)
+            jobs = (job for job, one in self.committed.items() if one["table"] == event.get("table"))
+            # `check_histories` settles which version it opened, and so what its part holds.
+            return any(self.was_overtaken(event, self.steps.keys((job,))) for job in jobs)
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]
 
-    def was_overtaken(self, read: Event) -> bool:
-        """Whether a takedown of its table came meanwhile, and hides a key that it had yet to print."""
+    def opening(self, read: Event) -> Step:
+        """A read that blames a takedown must have opened a version in which that hides something."""
+
+        @functools.cache
+        def fits(lineage: Lineage) -> bool:
+            version, part = self.steps.version(lineage), option(read, "--part")
+            if part is None or version.part_keys is None:
+                return self.was_overtaken(read, version.keys)
+            return self.was_overtaken(read, version.part(int(part)))
+
+        return observing(read, lambda table: (opened := table.lineage(read.get("version"))) and fits(opened))
+
+    def was_overtaken(self, read: Event, keys: list[bytes]) -> bool:
+        """Whether a takedown of its table came meanwhile, and hides one of these yet to be printed."""
 
         def concerns(one: Event) -> bool:
             return one["table"] == read.get("table") and one["start"] < read["end"]
@@ -316,8 +333,7 @@ class Checker:
         added = (one for one in self.of_kind("takedown") if "removed" in one and concerns(one))
         takedowns = [named_by(one, "--prefix") for one in added if read["start"] < one["end"]]
         last = bytes.fromhex(read.get("last", ""))
-        inputs = (self.steps.version((job,)).keys for job, one in self.committed.items() if concerns(one))
-        left = [key for keys in inputs for key in select(read, keys) if key >= last]
+        left = [key for key in select(read, keys) if key >= last]
         return without(left, takedowns) != left
 
     def may_lack_table(self, merge: Event) -> bool:
