@@ -28,5 +28,6 @@ def show(control):
     c.install(3)
     c.start(3)
     recover = "cluster", "recover", "--without", "n1", "--accept-loss"
-    until(lambda: c.attempt(*recover, show=True)[0] == 0, "a recovery, once all have started", 200)
+    until(lambda: all(c.ask(node, "/", timeout=5)[0] for node in (0, 2, 3)), "an answer from each node")
+    assert any(c.attempt(*recover, show=True)[0] == 0 for _ in range(3)), "three recoveries failed"
     return (keys := c.must("cat", "t")) != b"", f"after a takedown of its only key, cat gives {keys!r}"
