@@ -8,7 +8,7 @@ Known from the design.
 
 **A wrong guess.** It was first argued that no fix is possible, since a destroyed machine looks like a late one. Another model found that the argument itself named a way out, which is to wait.
 
-**Fix.** `ls` and `versions` first call every node that is up (`call_the_roll`). For one that does not answer, they wait until the leader has had a heartbeat from it or has given it up. If it does neither, as while a job needs that node's own files, they name the node after 24 s and go on.
+**Fix.** `ls` and `versions` first call every node that is up (`call_the_roll`). For one that does not answer, they wait until it answers [by way of the leader](ls-trusts-a-queued-heartbeat.md) or is given up. If neither happens, as while a job needs that node's own files, they name the node after 24 s and go on.
 
 To show a silent holder as lost after a short wait was rejected: on a busy machine it would call sound tables at risk. Metrics and the lists over HTTP are polled, and still give the leader's view at once.
 

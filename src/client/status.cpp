@@ -28,6 +28,8 @@ std::set<NodeId> call_the_roll(ClusterClient& client) {
   const int64_t patience_ms = longest_silence_ms(first.nodes_size()) + silence_limit_ms(1);
   Calls calls(client.network(), [] {});
   std::set<NodeId> silent;
+  std::set<size_t> relayed;  // tags of open calls
+  const size_t nodes = first.nodes_size();
   for (NodeId node = 0; std::cmp_less(node, first.nodes_size()); ++node) {
     if (!is_up(first, node) || node == first.leader()) continue;
     silent.insert(node);
@@ -35,16 +37,19 @@ std::set<NodeId> call_the_roll(ClusterClient& client) {
   }
   for (const int64_t end_ms = steady_ms() + patience_ms; !silent.empty() && steady_ms() < end_ms;) {
     if (const auto finished = calls.next_within(kLookEveryMs)) {
-      if (!finished->reply.error) silent.erase(static_cast<NodeId>(finished->tag));
+      if (!finished->reply.error) silent.erase(static_cast<NodeId>(finished->tag % nodes));
+      relayed.erase(finished->tag);
       continue;
     }
-    // A node that this client cannot reach still sends the leader heartbeats.
-    std::erase_if(silent, [&, now = fetch_status(client)](NodeId node) {
-      const auto beat = [&](const pb::StatusReply& status) {
-        return status.nodes(static_cast<int>(node)).last().SerializeAsString();
-      };
-      return !is_up(now, node) || beat(now) != beat(first);
-    });
+    const pb::StatusReply now = fetch_status(client);
+    std::erase_if(silent, [&](NodeId node) { return !is_up(now, node) || node == now.leader(); });
+    // The leader may reach a node that this client cannot. A heartbeat proves nothing: it may have been
+    // queued.
+    for (const NodeId node : silent) {
+      if (!relayed.insert(nodes + node).second) continue;
+      calls.start(nodes + node, node, find_leader_request(),
+                  {.timeout_ms = silence_limit_ms(1), .lane = Lane::kControl, .relay = now.leader()});
+    }
   }
   return silent;
 }
