@@ -10,7 +10,7 @@ Left by [the fix for downloads](download-outlives-takedown.md), as its author, a
 
 To watch in each node would still miss the parts that were finished. To fail on any new takedown would let a steady flow of them starve a long export. Neither was built.
 
-A takedown that is confirmed during the last step is not seen. The drafts of a failed export by the nodes stay until the next one to that target.
+The last step [has a check of its own](stalled-export-outlives-takedown.md). The drafts of a failed export by the nodes stay until the next one to that target.
 
 **Test.** The case `export-outlives-takedown`.
 

@@ -116,10 +116,11 @@ std::unique_ptr<Output> DraftFolder::create_note(const std::string& name) const 
 
 InputFile DraftFolder::open_note(const std::string& name) const { return File::open(notes() / name); }
 
-void DraftFolder::publish() {
+void DraftFolder::publish(const std::function<void()>& check) {
   fs::remove_all(notes());
   take_access_of(target_, path());
   draft_.sync();
+  check();
   rename_into_place(path(), target_);
   published_ = true;
 }

@@ -28,7 +28,8 @@ class DraftFolder final : public ExportDraft {
   std::unique_ptr<Output> create(const std::string& name) const override;
   std::unique_ptr<Output> create_note(const std::string& name) const override;
   InputFile open_note(const std::string& name) const override;
-  void publish();
+  // `check` is called just before it appears, and may throw.
+  void publish(const std::function<void()>& check);
 
  private:
   const Path& path() const { return draft_.path(); }

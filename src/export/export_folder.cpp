@@ -21,13 +21,13 @@ std::unique_ptr<PartWriter> ExportFolder::open_part(uint64_t number) {
                                       });
 }
 
-void ExportFolder::publish() {
+void ExportFolder::publish(const std::function<void()>& check) {
   const std::lock_guard lock(mutex_);
   if (finished_.size() != parts_)
     fail(Fault::kFailed, "only {} of {} parts were written, so nothing was exported", finished_.size(),
          parts_);
   if (format_ == ExportFormat::kZipNum) write_zipnum_index(draft_, parts_);
-  draft_.publish();
+  draft_.publish(check);
 }
 
 }  // namespace prefixsort

@@ -21,7 +21,8 @@ class ExportFolder {
   // Thread-safe. Opening a part again starts it over. The writer must not outlive the folder.
   std::unique_ptr<PartWriter> open_part(uint64_t number);
   // Throws unless every part has been finished, the empty ones too.
-  void publish();
+  // `check` is called just before it appears, and may throw.
+  void publish(const std::function<void()>& check = [] {});
 
  private:
   ExportFormat format_;

@@ -49,8 +49,8 @@ class FolderDraft final : public SharedDraft {
     return list_with_notes(files());
   }
 
-  void publish(const std::vector<std::string>& names) const override {
-    const DiskCall call(Storage::kOutput);
+  void publish(const std::vector<std::string>& names, const std::function<void()>& check) const override {
+    std::optional<DiskCall> call(Storage::kOutput);
     write_whole(create(kIdFile), id_);
     // A later export of the same keys has the same paths, but not this gate. So a node that is paused after
     // its check cannot rename that one's files.
@@ -60,6 +60,9 @@ class FolderDraft final : public SharedDraft {
       if (!fs::exists(files() / name)) fail(Fault::kFailed, "{} has disappeared", (files() / name).string());
     }
     take_access_of(target_, files());
+    call.reset();  // a wait for the leader is no hang of this storage
+    check();
+    call.emplace(Storage::kOutput);
     rename_into_place(gate / "../../files", target_);
   }
 

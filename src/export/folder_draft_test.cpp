@@ -11,7 +11,7 @@ TEST_F(FolderDraftTest, APublishedDraftIsResumedUntilItIsCleared) {
   EXPECT_TRUE(draft->begin().empty());
   write_whole(draft->create("part"), "a\n");
   write_whole(draft->create_note("note"), "");
-  draft->publish({"part"});
+  draft->publish({"part"}, [] {});
   EXPECT_EQ(draft->begin(), (std::set<std::string>{".prefixsort-export", "note", "part"}));
   EXPECT_TRUE(draft->is_published());
   EXPECT_THROW(draft->clear([] { fail(Fault::kCancelled, "the client has gone"); }), Error);

@@ -68,7 +68,7 @@ class S3Draft final : public SharedDraft {
 
   // The id is written first, and only if there is none, so two exports cannot mix their files. The marker is
   // an upload too, which `clear` aborts, so a node that was paused here cannot write it once another has.
-  void publish(const std::vector<std::string>& names) const override {
+  void publish(const std::vector<std::string>& names, const std::function<void()>& check) const override {
     check_vacant_or_ours();
     put_object(note(kFilesNote), fmt::to_string(fmt::join(names, "\n")));
     put_object_once(target_ + kIdFile, id_, drafts_);
@@ -77,16 +77,23 @@ class S3Draft final : public SharedDraft {
     try {
       marker.add_part(Spool(uploads_.scratch));
       if (!is_ours()) refuse_occupied(target_.text());
+      complete_upload(noted_upload(names.front()), [&] { check_unless_there(names.front(), check); });
       // The last name may be an index of the others.
-      Crew().share(names.size() - 1, kRequestsAtOnce,
-                   [&](size_t at) { complete_upload(noted_upload(names[at])); });
-      complete_upload(noted_upload(names.back()));
+      if (names.size() > 1) {
+        Crew().share(names.size() - 2, kRequestsAtOnce,
+                     [&](size_t at) { complete_upload(noted_upload(names[at + 1])); });
+        complete_upload(noted_upload(names.back()));
+      }
       if (!is_ours()) refuse_occupied(target_.text());
       complete_upload(marker);
     } catch (const Error&) {
       abandon(marker);
       throw;
     }
+  }
+
+  void withdraw() const override {
+    if (is_ours()) give_up(read_lines(kFilesNote));
   }
 
   bool is_published() const override { return find_object(target_ + kSuccessFile) && is_ours(); }
@@ -136,6 +143,15 @@ class S3Draft final : public SharedDraft {
     std::set<std::string> names;
     for (const S3Url& url : list_all(target_)) names.insert(url.key.substr(target_.key.size()));
     return names;
+  }
+
+  // Once a file has appeared, as by a try whose answer was lost, the export can only be finished.
+  void check_unless_there(const std::string& name, const std::function<void()>& check) const {
+    try {
+      check();
+    } catch (const Error&) {
+      if (!find_object(target_ + name)) throw;
+    }
   }
 
   // Returns whether it is vacant.

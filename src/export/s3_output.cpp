@@ -124,7 +124,8 @@ std::vector<S3Url> list_all(const S3Url& prefix) {
 std::unique_ptr<Output> create_object_output(const S3Url& url, const Path& scratch, uint64_t most_bytes) {
   constexpr uint64_t kMostPutBytes = 64 << 20;
   if (most_bytes <= kMostPutBytes) return std::make_unique<ObjectOutput>(url, scratch);
-  return create_upload_output(url, scratch, most_bytes, complete_upload);
+  return create_upload_output(url, scratch, most_bytes,
+                              [](const S3Upload& upload) { complete_upload(upload); });
 }
 
 std::unique_ptr<Output> create_upload_output(const S3Url& url, const Path& scratch, uint64_t most_bytes,
@@ -132,8 +133,8 @@ std::unique_ptr<Output> create_upload_output(const S3Url& url, const Path& scrat
   return std::make_unique<UploadOutput>(url, scratch, most_bytes, std::move(take));
 }
 
-void complete_upload(const S3Upload& upload) {
-  if (upload.complete() || find_object(upload.url)) return;
+void complete_upload(const S3Upload& upload, const std::function<void()>& check) {
+  if (upload.complete(check) || find_object(upload.url)) return;
   upload.abort();
   fail(Fault::kFailed, "the server has dropped the unfinished upload of {}", upload.url.text());
 }

@@ -30,8 +30,11 @@ class SharedDraft : public ExportDraft {
   // Throws unless the target is vacant or this draft's own. Returns the names of the files and notes that are
   // finished already. Once it is published, they are the target's, and after `clear` it throws.
   virtual std::set<std::string> begin() const = 0;
-  // Makes the files appear at the target. After a failure it may be called again.
-  virtual void publish(const std::vector<std::string>& files) const = 0;
+  // Makes the files appear at the target. After a failure it may be called again. `check` is called just
+  // before each try to make the first appear, and may throw.
+  virtual void publish(const std::vector<std::string>& files, const std::function<void()>& check) const = 0;
+  // Frees the target after `check` has thrown.
+  virtual void withdraw() const {}
   virtual bool is_published() const = 0;
   // Another try of this command that has begun to publish, so that only it can be finished.
   struct EarlierTry {

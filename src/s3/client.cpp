@@ -30,8 +30,9 @@ struct Response {
 // The statuses `tolerated` do not throw. A request with a `result` can still fail after its status has been
 // sent, so only that element of the body shows success.
 Response send(const S3Request& request, std::initializer_list<unsigned> tolerated = {},
-              const char* result = nullptr) {
+              const char* result = nullptr, const std::function<void()>& check = {}) {
   return with_retries(request.url, [&] {
+    if (check) check();
     S3Call call(request);
     ever_answered = true;
     Response response{call.status(),       call.status() / 100 == 2,      call.read_all(),
@@ -187,13 +188,13 @@ bool S3Upload::is_open() const {
   return send({"GET", url, {{"max-parts", "1"}, {"uploadId", id}}}, {kNotFound}).succeeded;
 }
 
-bool S3Upload::complete() const {
+bool S3Upload::complete(const std::function<void()>& check) const {
   std::string parts;
   for (size_t at = 0; at < etags.size(); ++at)
     parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", at + 1, etags[at]);
   const std::string body = "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>";
   return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, {kNotFound},
-              "CompleteMultipartUploadResult")
+              "CompleteMultipartUploadResult", check)
       .succeeded;
 }
 

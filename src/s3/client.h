@@ -62,7 +62,8 @@ struct S3Upload {
   void add_part(const Spool& bytes);
   // These are false if the server has no such upload: it has been completed already, or has expired.
   bool is_open() const;
-  bool complete() const;  // also false if it has lost a part
+  // Also false if it has lost a part. `check` is called before each try, and may throw.
+  bool complete(const std::function<void()>& check = {}) const;
   void abort() const;
 };
 

@@ -78,8 +78,9 @@ Exported export_table(TableSet& tables, const ExportOptions& options) {
                                  export_threads() / parts.size());
   });
   check_totals(written, tables.summary());
-  if (tables.has_newly_hidden_keys()) refuse_overtaken_export(tables);
-  folder.publish();
+  folder.publish([&] {
+    if (tables.has_newly_hidden_keys()) refuse_overtaken_export(tables);
+  });
   return {parts.size()};
 }
 

@@ -64,6 +64,27 @@ NodeId first_holder(const OpenTable& table, const Slices& slices) {
   return range.holders().empty() ? kNoNode : range.holders(0);
 }
 
+// The node holds the files back if the takedowns have changed since this client has looked them up. Returns
+// its answer, or nothing if one of the keys has been taken down.
+std::optional<pb::IdSet> publish_unless_hidden(TableSet& tables, NodeWork& work, pb::Request request) {
+  pb::ExportStep& step = *request.mutable_export_step();
+  while (!tables.has_newly_hidden_keys()) {
+    *step.mutable_publish() = tables.summary();
+    step.clear_checked();
+    for (const std::shared_ptr<TakedownWatch>& watch : tables.takedown_watches()) {
+      *step.add_checked() = watch->as_heard();
+      if (watch->covers_its_tables()) break;
+    }
+    const std::string reply = work.run_one(request);
+    if (!parse<pb::ExportHeldBack>(reply).by_takedowns()) return parse<pb::IdSet>(reply);
+  }
+  if (step.has_publish()) {
+    step.mutable_withdraw();
+    work.run_one(request);
+  }
+  return std::nullopt;
+}
+
 Exported write_and_publish(TableSet& tables, const ExportOptions& options,
                            const std::vector<ReadOptions>& parts, const pb::Hiding& taken_down,
                            unsigned slots_per_node) {
@@ -92,14 +113,12 @@ Exported write_and_publish(TableSet& tables, const ExportOptions& options,
     return request;
   };
   uint64_t done = kept.size();
-  pb::Request publish = common;
-  *publish.mutable_export_step()->mutable_publish() = tables.summary();
   try {
     work.run(left, write_request, [&](const std::string&) {
       options.progress(tables.summary().totals().bytes() / parts.size() * ++done);
     });
-    if (!tables.has_newly_hidden_keys()) {
-      if (!parse<pb::IdSet>(work.run_one(publish)).stretches().empty()) return {.is_earlier_try = true};
+    if (const auto reply = publish_unless_hidden(tables, work, common)) {
+      if (!reply->stretches().empty()) return {.is_earlier_try = true};
       return {parts.size(), kept.size()};
     }
   } catch (const Error& error) {

@@ -47,6 +47,16 @@ std::shared_ptr<const TakenDown> TakedownWatch::changed_by_now() {
   return changed();
 }
 
+pb::TableView TakedownWatch::as_heard() {
+  const std::lock_guard lock(mutex_);
+  pb::TableView view;
+  view.mutable_summary()->set_name(name());
+  view.mutable_summary()->set_job(request_.open_table().version().job());
+  view.mutable_summary()->set_takedowns(request_.open_table().held_takedowns());
+  if (covers_its_tables()) view.mutable_tables()->Assign(tables_.begin(), tables_.end());
+  return view;
+}
+
 void TakedownWatch::ask() {
   if (failure_) throw Error(*failure_);
   try {

@@ -23,6 +23,8 @@ class TakedownWatch {
   std::shared_ptr<const TakenDown> changed_by_now();
   // Whether it is a view, whose name has always stood for the same tables.
   bool covers_its_tables() const { return !tables_.empty() && !has_lost_its_tables_; }
+  // With this as `opened`, another process can watch on from what this has last heard.
+  pb::TableView as_heard();
 
  private:
   void ask();

@@ -62,7 +62,19 @@ void write(ClusterClient& client, const SharedDraft& draft, const pb::ExportStep
   log("exported", "part {} of {}", part.number(), step.target());
 }
 
-void check_and_publish(const SharedDraft& draft, const pb::ExportStep& step) {
+struct HeldBack : Error {
+  HeldBack() : Error(Fault::kFailed, "the takedowns have changed") {}
+};
+
+void check_takedowns(ClusterClient& client, const pb::ExportStep& step) {
+  for (const pb::TableView& checked : step.checked()) {
+    TakedownWatch watch(client, checked, {}, [] {});
+    if (watch.changed_by_now() || (!checked.tables().empty() && !watch.covers_its_tables())) throw HeldBack();
+  }
+}
+
+void check_and_publish(const SharedDraft& draft, const pb::ExportStep& step,
+                       const std::function<void()>& check) {
   constexpr size_t kReadsAtOnce = 16;
   std::vector<Totals> written(step.parts());
   Crew().share(written.size(), kReadsAtOnce, [&](size_t number) {
@@ -76,7 +88,7 @@ void check_and_publish(const SharedDraft& draft, const pb::ExportStep& step) {
     write_zipnum_index(draft, step.parts());
     files.insert(files.end(), {kZipNumLocations, kZipNumIndex});
   }
-  draft.publish(files);
+  draft.publish(files, check);
 }
 
 // Another node may have done it, before or meanwhile, without the client hearing so. If the client has gone,
@@ -123,6 +135,10 @@ void Exporter::serve(const std::shared_ptr<const pb::Request>& request,
       if (request->has_backup_step()) return run(roots, *backup, check).SerializeAsString();
       return request->has_root_step() ? run_root_step(roots, request->root_step()).SerializeAsString()
                                       : run(roots, request->export_step(), check).SerializeAsString();
+    } catch (const HeldBack&) {
+      pb::ExportHeldBack reply;
+      reply.set_by_takedowns(true);
+      return reply.SerializeAsString();
     } catch (const std::filesystem::filesystem_error& error) {
       fail(Fault::kDisk, "{}", error.what());  // this machine's own trouble, such as a barred mount point
     }
@@ -141,16 +157,20 @@ pb::IdSet Exporter::run(const Roots& roots, const pb::ExportStep& step, const st
     for (const pb::RangeView& range : table.ranges()) text_bytes += range.totals().bytes();
   const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()), roots,
                                        {node_.store.scratch(), text_bytes});
+  const auto last_check = [&] { check_takedowns(*client(), step); };
   // Both steps then answer that no part is needed.
   if (const auto earlier = step.has_part() ? std::nullopt : draft->find_earlier_try()) {
-    if (step.has_publish()) publish(*earlier->draft, [&] { earlier->draft->publish(earlier->files); }, check);
+    if (step.has_publish())
+      publish(*earlier->draft, [&] { earlier->draft->publish(earlier->files, last_check); }, check);
+    if (step.has_withdraw()) earlier->draft->withdraw();
     Ids all(step.parts());
     std::iota(all.begin(), all.end(), 0);
     return to_id_set(all);
   }
   if (step.has_begin()) return to_id_set(begin(*draft, step));
   if (step.has_part()) write(*client(), *draft, step, check);
-  if (step.has_publish()) publish(*draft, [&] { check_and_publish(*draft, step); }, check);
+  if (step.has_publish()) publish(*draft, [&] { check_and_publish(*draft, step, last_check); }, check);
+  if (step.has_withdraw()) draft->withdraw();
   return {};
 }
 
