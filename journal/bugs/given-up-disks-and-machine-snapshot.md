@@ -17,7 +17,7 @@ A, C and D have the same bytes in both, as has a reader that took no part in the
 That leaves refusing the commit. But a recovery after which two of four never write is none, and hosts that are added for it would be as silent as B.
 
 **Fix for older ones.** That proof covers only a snapshot from t or later. Among four keepers or more, each write now also says how far the leader has seen each keeper get, and each keeper's log remembers that.
-In an election, a keeper that is behind what another remembers of it, and whose host's note does not show that either, counts towards the quorum like a restored copy. So A, C and D wait for B.
+In an election, a keeper that is behind what another remembers of it, and whose host's note does not show that either, counts towards the quorum like a restored copy. So A, C and D wait for B, [also if C and D never restarted](cut-off-keepers-and-older-machine-snapshot.md).
 Only the quorum changes. To call that keeper doubtful when histories are compared would let one machine's later snapshot discredit all others after a rollback.
 
 **Left.** A snapshot that has the last write that C and D know A to have. In the open case A restarts after its snapshot, and nothing is written before C and D die. The leader could make two empty writes whenever a keeper returns. That was not built: it adds writes to

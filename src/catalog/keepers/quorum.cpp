@@ -39,7 +39,7 @@ struct Witnesses {
       if (!answer.accepted()) continue;
       present.insert(node);
       const bool is_believed = !has_lost_notes(node, answers);
-      if (is_believed && answer.standing() == keeper::SOUND) sound.insert(node);
+      if (answer.standing() == keeper::SOUND) (is_believed ? sound : rolled_back).insert(node);
       if (is_believed && answer.verified()) verified.insert(node);
       for (const NodeId gone : answer.lost())
         if (!answers.contains(gone)) lost.insert(gone);
@@ -58,7 +58,17 @@ struct Witnesses {
            count_among(members, present) + count_among(members, lost) == size;
   }
 
+  // A whole machine that has gone back does not make up for an absent keeper. The rest may have been given
+  // up since, even those that never restarted.
+  NodeSet voters(const NodeSet& members) const {
+    NodeSet nodes = present;
+    if (count_among(members, present) + count_among(members, lost) < members.size())
+      for (const NodeId node : rolled_back) nodes.erase(node);
+    return nodes;
+  }
+
   NodeSet present;
+  NodeSet rolled_back;  // their files look sound, but others have seen them further on
   NodeSet sound;
   NodeSet verified;
   NodeSet lost;
@@ -103,8 +113,8 @@ bool shows_last_write(const keeper::Config& config, const KeeperAnswers& answers
 
 // Being a write quorum too, they cannot grant one epoch to two leaders.
 bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) {
-  return shows_last_write(config, answers) &&
-         is_write_quorum(without_lost_keepers(config, answers), Witnesses(answers).present);
+  return shows_last_write(config, answers) && is_write_quorum(without_lost_keepers(config, answers),
+                                                              Witnesses(answers).voters(members_of(config)));
 }
 
 bool is_sure_of_last_write(const keeper::Config& config, const KeeperAnswers& answers) {

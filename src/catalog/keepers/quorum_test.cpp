@@ -69,6 +69,18 @@ TEST(Quorum, FewerThanMostKeepersGoOnOnlyIfAllTheRestAreGivenUp) {
   EXPECT_TRUE(suffice("Sxxx", {0, 1}));
 }
 
+TEST(Quorum, AMachineThatHasGoneBackDoesNotMakeUpForAnAbsentKeeper) {
+  const auto suffice_with_first_behind = [](std::string_view letters) {
+    KeeperAnswers answers = answers_of(letters);
+    add_progress(&answers.at(1), 0, {1, 1});
+    return is_read_quorum(majority_config(first_nodes(letters.size())), answers);
+  };
+  for (const char* enough : {"SVVV", "SSSS", "SVVx", "SVVV-", "EVV-"})
+    EXPECT_TRUE(suffice_with_first_behind(enough)) << enough;
+  for (const char* too_few : {"SVV-", "SSS-", "SVVV--"})
+    EXPECT_FALSE(suffice_with_first_behind(too_few)) << too_few;
+}
+
 TEST(Quorum, GivingUpIsInDoubtOnlyIfAForgetfulKeeperMakesTheDifference) {
   const auto is_in_doubt = [](std::string_view letters) {
     return !find_doubt(majority_config(first_nodes(letters.size())), answers_of(letters)).forgetful.empty();
