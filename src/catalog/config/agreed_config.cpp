@@ -96,16 +96,26 @@ bool changes_start(const ClusterFile& earlier, const ClusterFile& later, NodeId 
          (settings(earlier) != settings(later) || (later.names_threads && earlier.threads != later.threads));
 }
 
-// Not of its folder, which a restore in place keeps. Each change makes a new file.
+// Not of its folder, which a restore in place keeps. Each change makes a new file, but a restore may
+// overwrite that, so its bytes count too.
 std::string identity_text(const Path& data_folder) {
-  return number_file_text(file_identity(File::open(data_folder / kMemoryName)));
+  const Path path = data_folder / kMemoryName;
+  return number_file_text(file_identity(File::open(path)) ^ checksum(read_file(path)));
+}
+
+// As when a restore has overwritten it, and given it the backup's time.
+bool predates_its_birth(const Path& path) {
+  struct statx status{};
+  return ::statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME | STATX_BTIME, &status) == 0 &&
+         (status.stx_mask & STATX_BTIME) != 0 && status.stx_mtime.tv_sec < status.stx_btime.tv_sec;
 }
 
 // Whether it is neither empty nor a copy. Release 0.8.0 noted no identity, so there only a keeper can tell.
 bool is_original(const Path& data_folder) {
   const Path path = data_folder / kIdentityName;
   return exists(path) ? exists(data_folder / kMemoryName) && read_file(path) == identity_text(data_folder)
-                      : RecordLog::is_original(data_folder / "catalog" / RecordLog::kKeepersName);
+                      : !predates_its_birth(data_folder / kMemoryName) &&
+                            RecordLog::is_original(data_folder / "catalog" / RecordLog::kKeepersName);
 }
 
 // Neither a backup nor a read-only folder can know which tokens have been revoked since. The result is the
