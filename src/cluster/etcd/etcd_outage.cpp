@@ -1,5 +1,7 @@
 #include "cluster/etcd/etcd_outage.h"
 
+#include <utility>
+
 #include "base/clock.h"
 #include "cluster/keeper_calls.h"
 
@@ -17,10 +19,12 @@ constexpr int64_t kLaggardMs = 10'000;
 
 void EtcdOutage::look(const ClusterFile& cluster, EtcdSetup& setup, bool is_damaged) {
   if (steady_ms() < next_look_ms_) return;
-  const bool is_stuck = !setup.serves() && !setup.find_serving_peer() &&
-                        (is_damaged || setup.count_running() > cluster.etcd.size() / 2);
-  if (!is_stuck) {
-    end();
+  const bool is_served = setup.serves() || setup.find_serving_peer();
+  const bool are_too_few = !is_served && !is_damaged && setup.count_running() <= cluster.etcd.size() / 2;
+  const bool had_missed = std::exchange(has_missed_, are_too_few);
+  if (is_served || are_too_few) {
+    // A member that begins again is gone for a moment. To count anew then would put the two out of step.
+    if (is_served || had_missed) end();
   } else if (looks_++ == 0) {
     first_look_ms_ = steady_ms();
   } else if (const int64_t over_ms = steady_ms() - first_look_ms_ - kHopelessMs;

@@ -21,7 +21,8 @@ class EtcdOutage {
   bool is_known_to_all() const;
 
  private:
-  int looks_ = 0;  // in a row at which nobody served
+  int looks_ = 0;            // in a row at which nobody served
+  bool has_missed_ = false;  // the last look found too few members running
   int64_t first_look_ms_ = 0;
   int64_t next_look_ms_ = 0;
   int64_t hopeless_for_ms_ = -1;
