@@ -18,7 +18,8 @@ def show(control, alone=False):
     c.must("cluster", "add", c.host(3))  # etcd needs a second member
     c.install(3)
     c.start(3)
-    until(lambda: c.attempt(*RECOVER, show=True, timeout=180)[0] == 0, "a recovery, once both run", 300)
+    until(lambda: all(c.ask(node, "/", timeout=5)[0] for node in (0, 3)), "an answer from both nodes")
+    c.must(*RECOVER, show=True, timeout=150)
     c.stop(3)
     c.copy_disks("now", "tuesday", [0])
 
