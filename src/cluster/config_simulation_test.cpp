@@ -185,19 +185,18 @@ class Simulation {
     std::optional<Mishap::Kind> mishap;
     if (!is_from_node && host.mishap.calls_before-- <= 0) mishap = host.mishap.kind;
     if (mishap && mishap != Mishap::kLostFromNowOn) host.mishap = {};
-    // One at a time, since rivals share a folder.
-    if (mishap == Mishap::kRival && has_rival_) mishap.reset();
     // Nodes only fetch, since nothing waits for what they send, which could then outlive a rollback.
     const bool is_lost = is_from_node
                              ? hosts_[caller].is_cut_off || ConfigSync::needs_disk(request.exchange_config())
                              : mishap == Mishap::kLostCall || mishap == Mishap::kLostFromNowOn;
     if (host.is_cut_off || is_lost) fail(Fault::kUnreachable, "it is cut off");
     std::string answer = host.catalog.SerializeAsString();
-    if (mishap == Mishap::kRival) has_rival_ = true;
+    if (mishap == Mishap::kRival) ++rivals_due_;
     lock.unlock();
     if (mishap == Mishap::kRival) {
+      const std::scoped_lock turn(rival_mutex_);  // rivals share a folder
       change(1);
-      has_rival_ = false;
+      --rivals_due_;
     }
     if (const std::shared_lock life(host.life); request.has_exchange_config())
       answer = host.sync->exchange(request.exchange_config(), caller).SerializeAsString();
@@ -245,7 +244,7 @@ class Simulation {
     for (SimulatedHost& host : hosts_) host.mishap = {};
     lock.unlock();
     // The command may have given up on the call that its rival holds up.
-    while (has_rival_) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    while (rivals_due_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
 
   bool try_recovering_without(NodeId lost) try {
@@ -305,7 +304,8 @@ class Simulation {
   Path root_;
   ClusterFile file_;
   std::mutex mutex_;  // for the faults, the catalogue and `confirmed_`
-  std::atomic<bool> has_rival_ = false;
+  std::mutex rival_mutex_;
+  std::atomic<int> rivals_due_ = 0;  // raised under `mutex_`, as the mishap is drawn
   std::deque<SimulatedHost> hosts_;
   std::unique_ptr<Workers> workers_ = std::make_unique<Workers>(16);
   std::atomic<int> marks_ = 0;
