@@ -33,7 +33,7 @@ It compared 5bdff834 (0.8.0) with 35fafc29, and the newer cases with the form in
 | The cases' `conftest.py`, `runner.py`, `test_cases.py` and README | Cases are admitted by cores; one gets etcd 3.4.16; a skip fails in CI | As strict, and stricter on skips |
 | `docs/promises.md` | A machine may be frozen with its clock | A stronger promise |
 
-The first three looser tests were then restored as proposed. `faults/audited.py` has not been.
+The first three looser tests were then restored as proposed. `faults/audited.py` followed in bc4de0ec.
 
 On a busy machine, the set-ups of `upgrade_in_mid_sort_loses_a_file` and `leader_restart_accepts_crlf_list` each once missed the moment for their trigger, and so gave no verdict.
 They now begin again in that event only. Their triggers and verdicts are unchanged.
@@ -52,17 +52,64 @@ Another model that did not write these changes judged them by reading; it built 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `faults/checker.py`, `faults/patrons.py`, a read that a takedown overtakes | Such a read may fail, which is forced. But any overlapping `takedown add` excuses it, even one of another table or of keys that the read does not want | **Looser.** To restore it, demand that the takedown applies to the table or view that is read, and hides a key within the read's bounds that it had not yet printed. `checker.py` has since come to demand the same table; the rest is still open |
-| `config_simulation_test.cpp` | A step now waits for its rival. But a rival that is drawn while another runs is dropped, where it used to take its turn | **Looser,** slightly. To restore it, keep `rival_mutex_`, count the rivals that are due under `mutex_`, and wait until none is |
+| `faults/checker.py`, `faults/patrons.py`, a read that a takedown overtakes | Such a read may fail, which is forced. But any overlapping `takedown add` excuses it, even one of another table or of keys that the read does not want | **Looser.** To restore it, demand that the takedown applies to the table or view that is read, and hides a key within the read's bounds that it had not yet printed. Both have since been restored, as the next section says |
+| `config_simulation_test.cpp` | A step now waits for its rival. But a rival that is drawn while another runs is dropped, where it used to take its turn | **Looser,** slightly. To restore it, keep `rival_mutex_`, count the rivals that are due under `mutex_`, and wait until none is. That has since been done |
 | `versions_test.cpp` | `--keep 2` may hold 5 versions, not 4 | Forced: two jobs' versions, their last appends, and an earlier row that was current last but one. A new test demands that row, and bounds all |
 | `append_log_test.cpp` | Ids are kept for twice their time, or 20 s more in a full log | Forced. Both ends are checked as closely as before, and the bound on memory stands |
 | `read_lease_test.cpp` | Opened versions are keyed by reader too; the expected failure for a restarted keeper is gone | As strict: `reads/late_leader_clears_opened_version` demands it of the real program, unmarked |
 | `test_upgrade.py` | 0.7.0's files are read again, like those of older releases | Forced by the new rules of reading. The night after must still reuse all three |
 | `faults/clerks.py`, `faults/ledger.py` | Restored appends stay guarded against `submit` and `restore` | Forced, and exact both ways. That guard is not modelled for `rollback` |
 | `faults/checker.py`, `faults/steps.py` | Counts that are called exact must be; a killed client's job must have the version that its status gave | Stricter |
-| `connectors/s3_object_moved_during_listing_is_lost` | 1,000 skipped objects, since a short listing is no longer walked | Forced; it still asserts that its trigger fired |
-| `connectors/object_dodges_every_listing` | A parameter for its marked sibling | As strict. Its object now moves only if short listings are walked again |
+| `connectors/s3_object_moved_during_listing_is_lost` | 1,000 skipped objects, and later 2,000, since a short listing is no longer walked | Forced; it still asserts that its trigger fired |
+| `connectors/object_dodges_every_listing` | A parameter for its marked sibling | As strict. Its object now moves only if short listings are walked again; the sibling is in the next section |
 | `operator/resumed_export_keeps_lost_takedown` | The restore also deletes the hosts' copies of takedowns | Forced: the takedown would no longer be lost. The same demands |
 | `storage/queued_upload_not_repaired` | The slow file has old times, so it is still read once | As strict |
 | `new_file_fails_waiting_local_job`, `firewall_is_no_crash`, `mirror_without_room_never_ends`, `report_counts_bytes_stuck_at_cut`, `no_rebalance_under_appends` | A parameter for a sibling | As strict; the defaults are unchanged |
 | `later_machine_snapshot_undoes_rollback`, `late_leader_clears_opened_version`, `reads/_frozen.py`, `s3_stand_in.py`, `store_failing_calls_test.cpp`, `faults/appended.py`, `faults/leased.py`, `faults/trial.py` | Helpers take more options, and serve new tests. The checker skips only the table `steady`, whose writer checks it | As strict |
+
+## From 8ec49619 to 28920eb7
+
+Another model that did not write these changes judged them by reading, with some earlier ones that had no verdict; it built and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `freed_disks_still_called_full` | It is marked, with `can miss`, for another bug: slowed links cost etcd its quorum. Now any failure of the drain is expected, also the stale "No space left" that the case was written for | **Looser.** To restore it, delete its mark, and give that to a sibling with the same steps that shows only the lost quorum. The first case may begin anew only if the drain fails for lack of a quorum and names no full disk |
+| `connectors/object_dodges_every_long_listing` | Its mark is gone and its text is unchanged. But its object moves only during a walk by prefix, which now takes 2,000 skipped objects, and it has 1,000. So the object never moves. By reading, it is still lost with 2,000 | **Looser.** To restore it, pass `pages=2`, as `s3_object_moved_during_listing_is_lost` now does, and mark it as a loss again until it holds. Keep the run with 1,000 as the test of the fix |
+| `operator/sole_keepers_snapshot_undoes_rollback`, `operator/accepted_loss_undoes_takedown`, the set-ups | `cluster recover` had one try of 150 s in the first, and three tries in the second. Now it is repeated after any failure, for 300 s (180 s a try) and 200 s. Triggers and verdicts are unchanged | **Looser,** slightly: a recovery that fails or hangs now and then passes. To restore them, wait until the started nodes answer, and then allow one try of 150 s, and three tries, as before |
+| `faults/checker.py`, `faults/client.py`, a read that a takedown overtakes | The takedown must overlap, be of the same table, and hide a key within `--from`, `--to` and `--prefix` that was not yet printed. An export may fail likewise, which is forced. But the key may be of any version that the table ever had, or outside the read's `--part` | Mostly restored, and still **looser,** slightly. To restore it, take the keys only from versions that the read may have opened, and cut them with `Version.part` where the parts are known |
+| `config_simulation_test.cpp` | 5005e3ed adds a phase, which is stricter. A rival that is drawn while another runs is still dropped | Still **looser,** slightly. To restore it, keep `rival_mutex_`, count the rivals that are due under `mutex_`, and wait until none is |
+| `faults/patrons.py`, `faults/ledger.py`, `faults/clerks.py` | A failed read is excused only by a later takedown of what it read, which hides a key that it had yet to print | Restored |
+| `faults/audited.py` | Since bc4de0ec only `audit_repair_goes_on` may make up a shortfall from a later report | Restored, and unchanged since |
+| `appends/repair_under_steady_appends`, `appends/correction_during_drain_stops_posts`, the variants `killed` | The first now demands that no post is confirmed during the repair, where it demanded one. The second is gone | Forced: both asked for a commit beside single copies, which breaks a promise and which `append_commits_beside_single_copies` forbids. The default runs are unchanged |
+| `compaction_test.cpp`, a removed key | It must leave on the very night that no version has it, and not before, in place of after a week | Forced, and exact both ways. A new test demands that a new base is not rewritten |
+| `test_tokens.py`, `membership/finish_beside_new_token_ends_nothing` | Tokens that were made over HTTP are approved before a rotation | Forced. The first also demands the refusal, and the second has the same race |
+| `connectors/s3_object_moved_during_listing_is_lost` | 2,000 skipped objects, since a shorter listing is no longer walked | Forced; it still asserts that its trigger fired |
+| `simulation/tasks.cpp` | A simulated node adds the bytes that the leader grants, not those that it asked for | Forced by the protocol |
+| `layers/no_rebalance_under_appends` | The wait ends early at a share of 0.6, not 0.5; its mark is gone | As strict: the 60 s, the workload and the demand of 0.5 stand, and an early pass needs more |
+| `layers/compaction_cuts_check_short` | A foreign file keeps the folder that the set-up mounts | As strict |
+| `folder_draft_test.cpp`, `descent_test.cpp` | New signatures; an interrupted clearing is checked too | As strict |
+| `sorting/starting_node_called_crashed`, `membership/leader_without_dialling_stops_cluster` | If another node leads, the case is set up anew, five times at most | As strict: no promise settles who leads. Both checks come before the verdict is taken, and the commands before them must still succeed |
+| `files/switched_link_commits_two_nights`, `files/renamed_folder_mixes_copies`, `given_up_disks_outvote_commit`, `sole_keepers_snapshot_undoes_rollback`, `frozen_vm_serves_rotated_token` | A parameter for a sibling | As strict; the defaults are unchanged, and the last two have lost their marks |
+| `appends/_slow_sorts.py`, `rig/s3.py`, `history/rm_or_rollback_acts_twice` | Helpers take an option, or return a result | As strict |
+| `membership/new_disks_end_tokens_made_over_http` | None since it was added | As strict |
+| The mark `given-up-disks-and-machine-snapshot` | Its text is narrower, since older snapshots are fixed | As strict; a new case without a mark demands that fix |
+
+It also read the three new marks that say that no fix is possible.
+
+| Mark | Claim | Verdict |
+|---|---|---|
+| `proxied-post-undoes-delete` | Behind a proxy that hides the hang-up, the node gets the same bytes as from a client that waits | **Not shown** for its case. Equal bytes prove it only if the two histories demand different results. Here the post reached the paused node's kernel before the retry and the delete were sent, and the kernel tells the age of its last byte. To answer 503 to a request that has lain unread, or to order it before that delete, is right in both. The proof holds only if the proxy or the network delays the request itself. Rank this case as a broken promise, and give the claim a case with such a delay |
+| `object-dodges-every-page` | An object that leaves each request's reach gives the same answers as none | **Too wide.** It holds where no request can cover both places, in a bucket without versions. But the journal says "in different requests", and after 2,000 skipped objects it is the program's own walk that parts two neighbours which one page would show. The case is no instance either: the delimiter `others/` folds its 1,000 objects into one entry, so one request covers both places. On a network mount the answers are the same as with hidden arrivals, not as "without it", since the folders' times change. Mark the walk as a loss, and narrow the claim |
+| `sole-keepers-snapshot-serves-alone` | While the others are silent, a sole keeper's snapshot looks like its return from a power cut, after which it must serve | Sound: all that runs has the same bytes in both histories, which demand opposite things |
+
+### What was then restored
+
+A third model restored all five looser tests, and ran each at least four times on a busy machine. No other model has read these changes.
+
+- `freed_disks_still_called_full` has no mark, and begins anew only for a lost quorum with no full disk named. `slowed_links_cost_etcd_its_quorum` has the mark. No quorum was lost in these runs, so neither branch for it has run.
+- `object_dodges_every_long_listing` has 2,000 skipped objects and asserts that its object moved. It lost the object each time, and is marked as a loss. `object_dodges_listing_of_two_pages` keeps the run with 1,000.
+- The two set-ups wait until their nodes answer, and then allow one recovery of 150 s, and three. One of those three must now succeed.
+- `faults/checker.py` places an overtaken read in the table's history, so the hidden key must be in the version that it opened, and in its part if the parts are known. `test_faults_checker.py` has forged records for both.
+- In `config_simulation_test.cpp`, a rival waits for its turn again.
+
+`proxied-post-undoes-delete` is now a broken promise, and the claim that no fix is possible has the case `held_back_post_undoes_delete`. `object-dodges-every-page` is now a loss. Its narrower claim is argued in [the journal](bugs/object-dodges-every-listing.md), and has no case. None of these bugs was fixed.
