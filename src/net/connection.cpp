@@ -58,24 +58,24 @@ void Connection::require_secret(const std::vector<std::string>& valid) {
     close("its token has been ended", Outage::kBreak);
 }
 
-void Connection::add_unsent(uint64_t job, Traffic& unsent) {
+void Connection::add_unsent(uint64_t job, bool with_copies, Traffic& unsent) {
   if (closed_ || !begun_ || !metered()) return;
   for (const auto& [charge, bytes] : written_.unsent(socket_)) {
     const bool is_exchange = charge.counter == Counter::kSort || charge.counter == Counter::kReplication;
-    if (charge.job != job || charge.bookkeeping || !is_exchange) continue;
+    if (charge.job != job || charge.bookkeeping || !(is_exchange || with_copies)) continue;
     unsent.sent[index_of(charge.counter)] += bytes;
     if (charge.repeated) unsent.repeated += bytes;
   }
 }
 
-bool Connection::has_stuck_bytes(uint64_t job) {
+bool Connection::has_stuck_bytes(uint64_t job, bool is_over) {
   constexpr int64_t kStallMs = 1000;
   if (closed_ || !begun_ || !metered()) return false;
   const auto is_of_job = [&](const WriteLog::Write& write) { return write.charge.job == job; };
   if (std::ranges::none_of(written_.unsent(socket_), is_of_job)) return false;
   const PathState path = path_state(socket_);
   Traffic exchange;
-  add_unsent(job, exchange);
+  if (is_over) add_unsent(job, false, exchange);
   return std::max(path.resends, path.keepalives) >= 2 || (path.idle_ms >= kStallMs && exchange != Traffic());
 }
 

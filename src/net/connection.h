@@ -54,10 +54,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Closes the connection unless it was made with one of these.
   void require_secret(const std::vector<std::string>& valid);
   // See unsent_bytes.h.
-  void add_unsent(uint64_t job, Traffic& unsent);
+  void add_unsent(uint64_t job, bool with_copies, Traffic& unsent);
   // Whether the kernel holds bytes of the job that it has not sent, and the peer's does not answer, or takes
-  // no more of its exchange.
-  bool has_stuck_bytes(uint64_t job);
+  // no more of an exchange that is over.
+  bool has_stuck_bytes(uint64_t job, bool is_over);
   // Closes the connection if it is stuck. Called a few times a second while it is busy.
   virtual void watch(int64_t now_ms);
   // For a connection that has been taken off the context's `busy`. It returns there unless it is idle.

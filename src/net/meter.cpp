@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "net/second_hop.h"
 
 namespace prefixsort {
 
@@ -24,7 +25,7 @@ Traffic& Meter::traffic_of(Charge charge, NodeId peer) {
 
 void Meter::count_sent(Charge charge, uint64_t bytes, NodeId to) {
   const auto lock = hold();
-  total_.sent[index_of(charge.counter)] += bytes;
+  if (!is_second_hop(to)) total_.sent[index_of(charge.counter)] += bytes;
   Traffic& traffic = traffic_of(charge, to);
   traffic.sent[index_of(charge.counter)] += bytes;
   if (charge.repeated) traffic.repeated += bytes;
@@ -46,7 +47,7 @@ void Meter::count_unsent(Charge charge, uint64_t bytes, NodeId to) {
 
 void Meter::count_received(Charge charge, Peer from, uint64_t bytes) {
   const auto lock = hold();
-  total_.received[index_of(charge.counter)] += bytes;
+  if (!is_second_hop(from.node)) total_.received[index_of(charge.counter)] += bytes;
   traffic_of(charge, from.node).received[index_of(charge.counter)] += bytes;
   if (!charge.bookkeeping) senders_[charge.job][from][index_of(charge.counter)] += bytes;
 }

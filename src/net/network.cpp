@@ -22,6 +22,12 @@ constexpr int64_t kOverdueMs = 700;  // for an answer in the spare lane
 
 thread_local NetworkContext* context_of_thread = nullptr;
 
+void close_stuck(const NetworkContext& context, uint64_t job, bool is_over) {
+  for (const auto& connection : std::vector(context.connections.begin(), context.connections.end())) {
+    if (connection->has_stuck_bytes(job, is_over)) connection->close("its link is cut", Outage::kSilence);
+  }
+}
+
 }  // namespace
 
 int64_t jittered(int64_t wait_ms) {
@@ -79,6 +85,7 @@ struct Network::State {
   const std::shared_ptr<DialedConnection> to_self =
       std::make_shared<DialedConnection>(context, context.options.self.node, Charge());
   Relays relays{context.options,
+                context.meter,
                 {std::bind_front(&State::call, this), std::bind_front(&State::is_connected, this),
                  std::bind_front(&State::silent_since, this), std::bind_front(&State::release_calls, this),
                  std::bind_front(&State::works_again, this)}};
@@ -360,17 +367,18 @@ void Network::disconnect(NodeId peer) {
   });
 }
 
-void Network::drop_stuck_bytes(uint64_t job) {
-  const auto& connections = state_->context.connections;
-  for (const auto& connection : std::vector(connections.begin(), connections.end())) {
-    if (connection->has_stuck_bytes(job)) connection->close("its link is cut", Outage::kSilence);
-  }
+void Network::drop_stuck_bytes(uint64_t job) { close_stuck(state_->context, job, false); }
+
+void drop_stalled_exchange(uint64_t job) {
+  invariant(context_of_thread != nullptr, "only the network's thread looks at its sockets");
+  close_stuck(*context_of_thread, job, true);
 }
 
-Traffic unsent_bytes(uint64_t job) {
+Traffic unsent_bytes(uint64_t job, bool with_copies) {
   invariant(context_of_thread != nullptr, "only the network's thread looks at its sockets");
   Traffic unsent;
-  for (const auto& connection : context_of_thread->connections) connection->add_unsent(job, unsent);
+  for (const auto& connection : context_of_thread->connections)
+    connection->add_unsent(job, with_copies, unsent);
   return unsent;
 }
 

@@ -5,6 +5,8 @@
 //   kPing
 //
 // The answer to kForward:  outage | fault | replier | its incarnation | the reply, or the error's message
+//
+// For bookkeeping, that starts with:  the second hop's bytes out | its bytes back
 
 #include "net/relays.h"
 
@@ -16,6 +18,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/varint.h"
+#include "net/second_hop.h"
 
 namespace prefixsort {
 namespace {
@@ -45,10 +48,25 @@ CallOptions enveloped(CallOptions options) {
   return options;
 }
 
+std::string wrap(const Reply& reply, Charge charge) {
+  std::string answer = envelop(reply.error ? std::string_view(reply.error->what()) : reply.body, reply.outage,
+                               reply.error ? static_cast<unsigned>(reply.error->fault()) : 0, reply.from.node,
+                               reply.from.incarnation);
+  if (charge.bookkeeping) answer = envelop(answer, reply.request_wire_bytes, reply.reply_wire_bytes);
+  return answer;
+}
+
 // Replaces the relay's answer by the reply that it holds.
-void unwrap(Reply& reply) {
+void unwrap(Reply& reply, NodeId peer, Charge charge, Meter& meter) {
   const std::string answer = std::exchange(reply.body, {});
   ByteReader reader(answer);
+  if (charge.bookkeeping) {
+    for (const auto& [from, to] : {std::pair(reply.from.node, peer), std::pair(peer, reply.from.node)}) {
+      const uint64_t bytes = reader.varint();
+      meter.count_sent(charge, bytes, from | kSecondHop);
+      meter.count_received(charge, {.node = to | kSecondHop}, bytes);
+    }
+  }
   reply.outage = static_cast<Outage>(reader.varint());
   const uint64_t fault = reader.varint();
   reply.from.node = static_cast<NodeId>(reader.varint());
@@ -62,17 +80,18 @@ void unwrap(Reply& reply) {
 
 }  // namespace
 
-NodeId Relays::relay_for(NodeId peer) {
+NodeId Relays::relay_for(NodeId peer, bool takes_turns) {
   const std::lock_guard lock(mutex_);
   if (!relays_to(peer)) return kNoNode;
   Route& route = routes_.at(peer);
-  return route.relays[++route.turn % route.relays.size()];
+  return route.relays[takes_turns ? ++route.turn % route.relays.size() : 0];
 }
 
 void Relays::call(NodeId peer, std::string request, CallOptions options, Network::Callback done) {
   if (options_.self.node == kNoNode && options.lane != Lane::kControl)
     return links_.call(peer, std::move(request), options, std::move(done));
-  const NodeId relay = options.relay ? *options.relay : relay_for(peer);
+  // A report's closing must foresee which nodes its own bytes will pass.
+  const NodeId relay = options.relay ? *options.relay : relay_for(peer, !options.charge.bookkeeping);
   // The caller chose the direct way before it was given up, and must price the other.
   if (relay == kNoNode && relays_to(peer)) {
     return done({.error = Error(Fault::kUnreachable, fmt::format("the link to node {} is dead", peer)),
@@ -124,14 +143,14 @@ void Relays::send(bool pings, NodeId peer, std::string request, CallOptions opti
 void Relays::call_through(NodeId relay, NodeId peer, std::string_view envelope, CallOptions options,
                           Network::Callback done) {
   send(is_ping(envelope), relay, envelop(envelope, Kind::kForward, peer, options.lane, options.timeout_ms),
-       options, [done = std::move(done)](Reply reply) {
+       options, [this, peer, charge = options.charge, done = std::move(done)](Reply reply) {
          reply.relayed = true;
          if (reply.error) {
            // The relay is at fault, so the peer is not known to be gone.
            reply.from = {};
            reply.outage = Outage::kSilence;
          } else {
-           unwrap(reply);
+           unwrap(reply, peer, charge, meter_);
          }
          done(std::move(reply));
        });
@@ -223,20 +242,17 @@ bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
   }
   const auto target = static_cast<NodeId>(reader.varint());
   if (relays_to(target) || !options_.may_relay(incoming->secret)) {
-    incoming->answer(
-        envelop(fmt::format("node {} has no sound link to node {} either", options_.self.node, target),
-                Outage::kSilence, Fault::kUnreachable, kNoNode, 0));
+    const Error error(Fault::kUnreachable,
+                      fmt::format("node {} has no sound link to node {} either", options_.self.node, target));
+    incoming->answer(wrap({.error = error, .outage = Outage::kSilence}, incoming->charge));
     return false;
   }
   CallOptions options{.charge = incoming->charge, .lane = static_cast<Lane>(reader.varint())};
   options.timeout_ms = static_cast<int64_t>(reader.varint());
   options.charge.repeated = true;
   const std::string_view envelope = reader.rest();
-  send(is_ping(envelope), target, std::string(envelope), options, [incoming](const Reply& reply) {
-    incoming->answer(envelop(reply.error ? std::string_view(reply.error->what()) : reply.body, reply.outage,
-                             reply.error ? static_cast<unsigned>(reply.error->fault()) : 0, reply.from.node,
-                             reply.from.incarnation));
-  });
+  send(is_ping(envelope), target, std::string(envelope), options,
+       [incoming](const Reply& reply) { incoming->answer(wrap(reply, incoming->charge)); });
   return false;
 }
 

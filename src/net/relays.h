@@ -26,9 +26,10 @@ class Relays {
     std::function<void(NodeId)> release_calls;         // those on its silent connections
     std::function<bool(NodeId, int64_t)> works_again;  // since that time
   };
-  Relays(const NetworkOptions& options, Links links) : options_(options), links_(std::move(links)) {}
+  Relays(const NetworkOptions& options, Meter& meter, Links links)
+      : options_(options), meter_(meter), links_(std::move(links)) {}
 
-  NodeId relay_for(NodeId peer);  // the next in turn, or kNoNode
+  NodeId relay_for(NodeId peer, bool takes_turns = true);  // or kNoNode
   void call(NodeId peer, std::string request, CallOptions options, Network::Callback done);
   // Returns true if it is a request for this node's handler, which then bears its first sender's name.
   bool accept(const std::shared_ptr<Incoming>& incoming);
@@ -69,6 +70,7 @@ class Relays {
   bool relays_to(NodeId peer) const { return routes_.contains(peer) && !routes_.at(peer).relays.empty(); }
 
   const NetworkOptions& options_;
+  Meter& meter_;
   Links links_;
   std::mutex mutex_;  // for `relay_for`, and whatever changes its answer
   std::map<NodeId, Route> routes_;

@@ -5,6 +5,8 @@
 #include <deque>
 #include <set>
 
+#include "net/second_hop.h"
+
 namespace prefixsort {
 namespace {
 
@@ -15,7 +17,9 @@ constexpr Charge kCharge{7, Counter::kSort};
 class RelaysTest : public testing::Test {
  protected:
   struct Request final : Incoming {
-    void answer(std::string text) override { done({.body = std::move(text), .from = replier}); }
+    void answer(std::string text) override {
+      done({.body = std::move(text), .from = replier, .request_wire_bytes = 300, .reply_wire_bytes = 20});
+    }
     void refuse(const Error& error) override { done({.error = error, .from = replier}); }
     Peer replier;
     Network::Callback done;
@@ -29,7 +33,7 @@ class RelaysTest : public testing::Test {
         events_.emplace_back([=, this] { deliver(node, peer, body, options.charge, done); });
       };
       relays_.emplace_back(
-          options_.back(),
+          options_.back(), meter_,
           Relays::Links{
               call, [this](NodeId, Lane) { return connected_; },
               [this, node](NodeId peer, int64_t) { return node == 0 && peer == 1 && !silent_.empty(); },
@@ -79,6 +83,7 @@ class RelaysTest : public testing::Test {
   }
 
   std::deque<NetworkOptions> options_;
+  Meter meter_;
   std::deque<Relays> relays_;
   std::deque<std::function<void()>> events_;
   std::set<std::pair<NodeId, NodeId>> cut_{{0, 1}, {1, 2}};
@@ -106,6 +111,21 @@ TEST_F(RelaysTest, RelaysTakeTurns) {
   cut_ = {{0, 1}};
   call("keys");
   EXPECT_EQ((std::set{relays_[0].relay_for(1), relays_[0].relay_for(1)}), (std::set<NodeId>{2, 3}));
+}
+
+TEST_F(RelaysTest, BookkeepingKeepsToOneRelayAndItsCallerMetersTheSecondHop) {
+  cut_ = {{0, 1}};
+  call("keys");
+  for (int calls = 0; calls < 2; ++calls) {
+    relays_[0].call(1, "report", {{7, Counter::kSort, true}},
+                    [](const Reply& reply) { EXPECT_EQ(reply.body, "report from 0/100"); });
+    run();
+  }
+  const std::map<NodeId, Traffic> hops{
+      {1 | kSecondHop, {.sent = {40}, .received = {600}}},
+      {relays_[0].relay_for(1, false) | kSecondHop, {.sent = {600}, .received = {40}}}};
+  EXPECT_EQ(meter_.bookkeeping(7), hops);
+  EXPECT_EQ(meter_.total(), Traffic());
 }
 
 TEST_F(RelaysTest, ThePeersOwnErrorKeepsTheRoute) {

@@ -4,6 +4,7 @@
 
 #include "leader/jobs/closing.h"
 #include "leader/jobs/fleeting.h"
+#include "net/second_hop.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -78,6 +79,10 @@ void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, T
     combine(*entry->mutable_received(), {received.begin(), received.end()}, std::plus());
   };
   for (const auto& [peer, traffic] : by_peer) {
+    if (is_second_hop(peer)) {
+      add(peer & ~kSecondHop, traffic.sent, traffic.received);
+      continue;
+    }
     add(leader, traffic.sent, traffic.received);
     if (peer != kNoNode) add(peer, traffic.received, traffic.sent);
     report.set_etcd_bytes(report.etcd_bytes() + traffic.to_etcd);

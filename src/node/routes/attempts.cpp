@@ -10,12 +10,14 @@
 namespace prefixsort {
 namespace {
 
-// No later count lowers a report, so this one has only what has left, and says if more may follow.
-void leave_out(const Traffic& unsent, pb::NodeCounts& own) {
+// No later count lowers a report, so this one has only what has left, and says if more of the exchange may
+// follow. Copies are left out only while the job is not over, since another count is then due.
+void leave_out_unsent(const pb::GetCounts& get, pb::NodeCounts& own) {
+  const Traffic unsent = unsent_bytes(get.job(), !get.job_over());
   const auto less = [](uint64_t count, uint64_t bytes) { return count - std::min(count, bytes); };
   std::ranges::transform(own.sent(), unsent.sent, own.mutable_sent()->begin(), less);
   own.set_repeated_bytes(less(own.repeated_bytes(), unsent.repeated));
-  own.set_lost(unsent != Traffic());
+  own.set_lost(unsent.sent[index_of(Counter::kSort)] + unsent.sent[index_of(Counter::kReplication)] > 0);
 }
 
 }  // namespace
@@ -82,9 +84,10 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
       answer(call, [&] {
         const pb::GetCounts& get = request->get_counts();
         if (get.job_over()) end_job(get.job(), get.committed());
-        if (get.job_over()) context_.network.drop_stuck_bytes(get.job());
+        context_.network.drop_stuck_bytes(get.job());
+        if (get.job_over()) drop_stalled_exchange(get.job());
         pb::Counts counts = context_.accounts.counts(get);
-        leave_out(unsent_bytes(get.job()), *counts.mutable_own());
+        leave_out_unsent(get, *counts.mutable_own());
         context_.accounts.forget_old([&](uint64_t old) { return context_.store.has_any(old); });
         counts.set_inventory_version(context_.store.version());
         counts.set_busy(context_.tasks.runs(get.job()));

@@ -1,5 +1,5 @@
-"""A takedown that the backup has is lifted while a restore waits behind another job. The restore's commit must
-add it again. In the control it is lifted before the restore begins."""
+"""A takedown that the backup has is lifted while a restore waits behind another job. The restore's commit
+must add it again. In the control it is lifted before the restore begins."""
 
 import subprocess
 
