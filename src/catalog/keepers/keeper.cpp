@@ -257,10 +257,14 @@ bool Keeper::install(const keeper::Request::Install& request) {
     make_folder(folder_);
     reserve_.draw_for([&] { draft_ = RecordLog::create(folder_ / kDraftName); });
     draft_pages_ = 0;
-  } else if (!draft_ || draft_->stamp() != offered || request.page() != draft_pages_) {
+    draft_stamp_ = offered;
+  } else if (!draft_ || draft_stamp_ != offered || request.page() != draft_pages_) {
     return false;
   }
-  reserve_.draw_for([&] { draft_->append(request.entry()); });
+  // Only the last page has the stamp, so that a log which loses its end cannot pass for the whole.
+  keeper::Entry page = request.entry();
+  if (!request.last()) page.clear_stamp();
+  reserve_.draw_for([&] { draft_->append(page); });
   ++draft_pages_;
   if (!request.last()) return true;
   keep_later_records(draft_->config());
@@ -292,6 +296,7 @@ void Keeper::keep_later_records(const std::string& config_bytes) {
 
 void Keeper::compact() {
   invariant(log_.has_value(), "only a keeper with a log compacts");
+  draft_pages_ = 0;  // no catch-up goes on in this draft
   reserve_.draw_for([&] {
     draft_ = RecordLog::create(folder_ / kDraftName);
     log_->copy_live_records(*draft_);

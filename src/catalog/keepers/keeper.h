@@ -80,6 +80,7 @@ class Keeper {
   uint64_t compact_bytes_ = 0;  // the log's size when it was last written afresh
   std::optional<RecordLog> draft_;
   uint64_t draft_pages_ = 0;
+  Stamp draft_stamp_;  // that the pages lead to
 };
 
 }  // namespace prefixsort

@@ -2,7 +2,8 @@
 // frame  = size: u32 | checksum of the size: u32 | checksum of the entry: u64 | keeper.Entry
 //
 // Numbers are little-endian. The size has a checksum of its own so that a flipped bit in it is not
-// mistaken for an append that a power cut left unfinished.
+// mistaken for an append that a power cut left unfinished. Of a catch-up's pages only the last has a stamp,
+// so a log that ends with another is damaged.
 #include "catalog/keepers/record_log.h"
 
 #include <fcntl.h>
@@ -108,10 +109,14 @@ RecordLog RecordLog::open(const Path& path) {
   const uint64_t total_bytes = File::open(path).size();
   RecordLog log;
   log.file_ = File::open_for_writing(path);
-  const ScanEnd end = scan_file(log.file_, total_bytes, [&](keeper::Entry& entry) { log.note(entry); });
+  bool lacks_pages = false;
+  const ScanEnd end = scan_file(log.file_, total_bytes, [&](keeper::Entry& entry) {
+    log.note(entry);
+    lacks_pages = !entry.has_stamp();
+  });
   log.size_bytes_ = std::min(end.offset, total_bytes);
-  log.damaged_ = end.damaged;
-  log.intact_ = !end.damaged && log.read(0, kHeadBytes) == head_for(log.file_);
+  log.damaged_ = end.damaged || lacks_pages;
+  log.intact_ = !log.damaged_ && log.read(0, kHeadBytes) == head_for(log.file_);
   if (log.intact_ && end.offset < total_bytes &&
       ::ftruncate(log.file_.descriptor(), static_cast<off_t>(end.offset)) != 0)
     fail(Fault::kDisk, "cannot shorten {}: {}", path.string(), describe_errno(errno));
@@ -183,7 +188,7 @@ void RecordLog::copy_live_records(RecordLog& out, const Wanted& wanted) const {
   for_each_entry([&](keeper::Entry& entry) {
     const Stamp stamp = to_stamp(entry.stamp());
     keeper::Entry live;
-    set_stamp(live.mutable_stamp(), stamp);
+    if (entry.has_stamp()) set_stamp(live.mutable_stamp(), stamp);
     for (keeper::Change& change : *entry.mutable_changes())
       if (!change.value().empty() && wanted(change.key()) && last_change[change.key()] == stamp)
         *live.add_changes() = std::move(change);

@@ -282,7 +282,7 @@ void revive_lasting_records(const KeeperGroup& keepers, keeper::Request request,
       later.erase(kConfigKey);
       for (const auto& [key, value] : lasting.revive(std::move(now), std::move(later)))
         result.records[key] = result.changes[key] = value;
-      // A catch-up gives all its pages one stamp, so the first pages alone look like the whole.
+      // Earlier releases gave all pages of a catch-up one stamp, so the first alone look like the whole.
       if (!fenced.at(node).is_host_copy_damaged()) return;
     } catch (const Error& error) {
       if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kMissing) throw;
