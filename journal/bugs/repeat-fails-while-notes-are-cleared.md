@@ -1,4 +1,4 @@
-# The repeat of an export failed if its notes were being cleared
+# The repeat of an export fails if its notes were being cleared
 
 Found by a tester, a model, under random kills. It is a gap of [an earlier fix](repeat-of-stopped-export-fails.md).
 
@@ -6,10 +6,8 @@ Found by a tester, a model, under random kills. It is a gap of [an earlier fix](
 
 **Cause.** The node looked for its client only before it began to clear, and a repeat needed every note. There are two or three for each part, so clearing takes long.
 
-**Fix.** A published export needs only its files and one sign: in S3 the note `files`, in a folder the empty `notes/`. That goes last, and only while the client is connected.
+**Open. A fix was tried and undone.** A published export needed only its files and one sign: in S3 the note `files`, in a folder the empty `notes/`. That went last, and only while the client was connected. The case held, but the sign could outlast a success, and then [confirmed a stale export](left-note-confirms-stale-export.md), which is worse.
 
-A client that dies between that look and its own exit cannot be told from one that succeeded, and a repeat after a success is still refused. The message now says that this very export was finished there, and no longer advises removing it. A view that has changed since gets the general message.
+A client that dies between the node's last look and its own exit cannot be told from one that succeeded, so some window stays with any such sign.
 
-**Test.** The case `repeat-fails-while-notes-are-cleared`; for folders, `APublishedDraftIsResumedUntilItIsCleared`.
-
-**Cost.** One more request at the start of an export, and one more round trip at its end. Not timed.
+**Test.** The case `repeat-fails-while-notes-are-cleared`, expected to fail.

@@ -45,12 +45,6 @@ File lock_draft(const Path& path) {
 
 }  // namespace
 
-void refuse_finished(const Path& target) {
-  fail(Fault::kFailed,
-       "{} exists and is not an empty folder: an earlier command has finished this very export there",
-       target.string());
-}
-
 void refuse_occupied(const Path& target) {
   fail(Fault::kFailed, "{} exists and is not an empty folder; remove it, or export to another",
        target.string());

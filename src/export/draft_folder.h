@@ -13,7 +13,6 @@ void take_access_of(const Path& target, const Path& folder);
 // Durably replaces an empty folder and nothing else, so files that appeared meanwhile are safe.
 void rename_into_place(const Path& draft, const Path& target);
 [[noreturn]] void refuse_occupied(const Path& target);
-[[noreturn]] void refuse_finished(const Path& target);
 
 // A hidden folder beside `target` that takes its place in one rename, or else is removed. It is locked
 // while in use, so the next draft for the same target can clear what a killed process left.

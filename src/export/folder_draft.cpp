@@ -36,10 +36,7 @@ class FolderDraft final : public SharedDraft {
 
   std::set<std::string> begin() const override {
     const DiskCall call(Storage::kOutput);
-    if (is_published()) {
-      if (!fs::exists(notes())) refuse_finished(target_);
-      return list_with_notes(target_);
-    }
+    if (fs::exists(notes()) && is_published()) return list_with_notes(target_);
     check_replaceable(target_);
     if (!fs::exists(files())) fs::remove_all(gates());
     for (const Path& folder : {partial(), files(), notes()}) {
@@ -74,12 +71,8 @@ class FolderDraft final : public SharedDraft {
     return true;
   }
 
-  void clear(const std::function<void()>& check) const override {
+  void clear() const override {
     const DiskCall call(Storage::kOutput);
-    std::error_code cleared_below;
-    for (const fs::directory_entry& note : fs::directory_iterator(notes(), cleared_below))
-      fs::remove(note.path(), cleared_below);
-    check();
     fs::remove_all(folder_.parent_path());
   }
 

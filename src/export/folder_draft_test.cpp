@@ -14,9 +14,7 @@ TEST_F(FolderDraftTest, APublishedDraftIsResumedUntilItIsCleared) {
   draft->publish({"part"}, [] {});
   EXPECT_EQ(draft->begin(), (std::set<std::string>{".prefixsort-export", "note", "part"}));
   EXPECT_TRUE(draft->is_published());
-  EXPECT_THROW(draft->clear([] { fail(Fault::kCancelled, "the client has gone"); }), Error);
-  EXPECT_EQ(draft->begin(), (std::set<std::string>{".prefixsort-export", "part"}));
-  draft->clear([] {});
+  draft->clear();
   EXPECT_THROW(draft->begin(), Error);
 }
 

@@ -3,7 +3,6 @@
 // NAME.upload, has the upload's id and then its parts' ETags, one a line.
 #include <fmt/ranges.h>
 
-#include <algorithm>
 #include <atomic>
 #include <sstream>
 #include <utility>
@@ -52,10 +51,7 @@ class S3Draft final : public SharedDraft {
   }
 
   std::set<std::string> begin() const override {
-    if (!check_vacant_or_ours() && is_published()) {
-      if (!find_object(note(kFilesNote))) refuse_finished(target_.text());
-      return published_names();
-    }
+    check_vacant_or_ours();
     std::vector<std::string> names;
     for (const S3Url& url : list_all(note(""))) names.push_back(url.key.substr(note("").key.size()));
     Crew().share(names.size(), kRequestsAtOnce, [&](size_t at) {
@@ -106,12 +102,6 @@ class S3Draft final : public SharedDraft {
     draft->id_ = *id;
     if (!find_object(draft->note(kFilesNote))) return std::nullopt;
     std::vector<std::string> files = draft->read_lines(kFilesNote);
-    if (draft->is_published()) {  // its other notes may be gone
-      const std::set<std::string> there = published_names();
-      if (!std::ranges::all_of(files, [&](const std::string& name) { return there.contains(name); }))
-        return std::nullopt;
-      return EarlierTry{std::move(draft), std::move(files)};
-    }
     std::atomic<bool> has_lost_one = false;
     Crew().share(files.size(), kRequestsAtOnce, [&](size_t at) {
       if (draft->is_lost(files[at])) has_lost_one = true;
@@ -121,9 +111,8 @@ class S3Draft final : public SharedDraft {
     return std::nullopt;
   }
 
-  void clear(const std::function<void()>& check) const override {
-    std::vector<S3Url> notes = list_all(drafts_);
-    std::erase(notes, note(kFilesNote));
+  void clear() const override {
+    const std::vector<S3Url> notes = list_all(drafts_);
     Crew().share(notes.size(), kRequestsAtOnce, [&](size_t at) { delete_object(notes[at]); });
     // MinIO lists uploads only by their whole key.
     for (const S3Url& prefix : {target_ + kSuccessFile, target_}) {
@@ -131,19 +120,11 @@ class S3Draft final : public SharedDraft {
         if (upload.url.key.find('/', target_.key.size()) == std::string::npos) upload.abort();
       }
     }
-    check();
-    delete_object(note(kFilesNote));
   }
 
  private:
   S3Url note(const std::string& name) const { return drafts_ + id_ + "/" + name; }
   bool is_ours() const { return get_object(target_ + kIdFile) == id_; }
-
-  std::set<std::string> published_names() const {
-    std::set<std::string> names;
-    for (const S3Url& url : list_all(target_)) names.insert(url.key.substr(target_.key.size()));
-    return names;
-  }
 
   // Once a file has appeared, as by a try whose answer was lost, the export can only be finished.
   void check_unless_there(const std::string& name, const std::function<void()>& check) const {
@@ -154,15 +135,13 @@ class S3Draft final : public SharedDraft {
     }
   }
 
-  // Returns whether it is vacant.
-  bool check_vacant_or_ours() const {
+  void check_vacant_or_ours() const {
     bool vacant = true;
     list_objects(target_, {}, [&](const S3Page& page) {
       for (const S3Object& object : page.objects) vacant = vacant && object.url.key == target_.key;
       return vacant;
     });
     if (!vacant && !is_ours()) refuse_occupied(target_.text());
-    return vacant;
   }
 
   // Servers drop an upload that has been open for days.

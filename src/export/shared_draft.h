@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <set>
 #include <vector>
 
@@ -28,7 +27,7 @@ class SharedDraft : public ExportDraft {
   static std::string drafts_of(const std::string& target);
 
   // Throws unless the target is vacant or this draft's own. Returns the names of the files and notes that are
-  // finished already. Once it is published, they are the target's, and after `clear` it throws.
+  // finished already.
   virtual std::set<std::string> begin() const = 0;
   // Makes the files appear at the target. After a failure it may be called again. `check` is called just
   // before each try to make the first appear, and may throw.
@@ -42,8 +41,8 @@ class SharedDraft : public ExportDraft {
     std::vector<std::string> files;
   };
   virtual std::optional<EarlierTry> find_earlier_try() const { return std::nullopt; }
-  // Removes all drafts for the target. If `check` throws, just enough stays for `begin` to succeed.
-  virtual void clear(const std::function<void()>& check) const = 0;
+  // Removes all drafts for the target.
+  virtual void clear() const = 0;
 
  protected:
   static constexpr const char* kIdFile = ".prefixsort-export";  // in the target

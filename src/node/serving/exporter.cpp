@@ -35,15 +35,14 @@ std::string receipt_name(const pb::ExportStep& step, uint64_t number) {
 
 Ids begin(const SharedDraft& draft, const pb::ExportStep& step) {
   const std::set<std::string> names = draft.begin();
-  const bool is_published = draft.is_published();  // then the notes are not needed, and may be gone
   Ids finished;
   for (uint64_t number = 0; number < step.parts(); ++number) {
     const std::string name = part_name(step, number);
-    const bool has_notes = names.contains(receipt_name(step, number)) &&
-                           (format_of(step) != ExportFormat::kZipNum || names.contains(rows_name(name)));
-    if (names.contains(name) && (is_published || has_notes)) finished.push_back(number);
+    if (names.contains(name) && names.contains(receipt_name(step, number)) &&
+        (format_of(step) != ExportFormat::kZipNum || names.contains(rows_name(name))))
+      finished.push_back(number);
   }
-  if (finished.size() < step.parts() && is_published) refuse_occupied(step.target());
+  if (finished.size() < step.parts() && draft.is_published()) refuse_occupied(step.target());
   return finished;
 }
 
@@ -92,7 +91,7 @@ void check_and_publish(const SharedDraft& draft, const pb::ExportStep& step,
 }
 
 // Another node may have done it, before or meanwhile, without the client hearing so. If the client has gone,
-// a note stays, and shows its next try that the target is its own.
+// the notes stay, and show its next try that the target is its own.
 void publish(const SharedDraft& draft, const std::function<void()>& try_to_publish,
              const std::function<void()>& check_client) {
   try {
@@ -102,7 +101,7 @@ void publish(const SharedDraft& draft, const std::function<void()>& try_to_publi
   }
   check_client();
   try {
-    draft.clear(check_client);
+    draft.clear();
   } catch (const std::exception& error) {
     log("export_draft_left", "{}", error.what());
   }
