@@ -111,6 +111,14 @@ class S3Draft final : public SharedDraft {
     return std::nullopt;
   }
 
+  bool may_be_found() const override {
+    try {
+      return !list_all(note("")).empty();
+    } catch (const Error&) {
+      return true;
+    }
+  }
+
   void clear() const override {
     const std::vector<S3Url> notes = list_all(drafts_);
     Crew().share(notes.size(), kRequestsAtOnce, [&](size_t at) { delete_object(notes[at]); });

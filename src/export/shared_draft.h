@@ -41,6 +41,8 @@ class SharedDraft : public ExportDraft {
     std::vector<std::string> files;
   };
   virtual std::optional<EarlierTry> find_earlier_try() const { return std::nullopt; }
+  // Whether notes are left by which another try might find this one.
+  virtual bool may_be_found() const { return false; }
   // Removes all drafts for the target.
   virtual void clear() const = 0;
 

@@ -91,7 +91,8 @@ void check_and_publish(const SharedDraft& draft, const pb::ExportStep& step,
 }
 
 // Another node may have done it, before or meanwhile, without the client hearing so. If the client has gone,
-// the notes stay, and show its next try that the target is its own.
+// the notes stay, and show its next try that the target is its own. So no client may hear of success while
+// they stay.
 void publish(const SharedDraft& draft, const std::function<void()>& try_to_publish,
              const std::function<void()>& check_client) {
   try {
@@ -104,6 +105,8 @@ void publish(const SharedDraft& draft, const std::function<void()>& try_to_publi
     draft.clear();
   } catch (const std::exception& error) {
     log("export_draft_left", "{}", error.what());
+    if (draft.may_be_found())
+      fail(Fault::kFailed, "all files are there, but the export's notes cannot be removed: {}", error.what());
   }
 }
 
