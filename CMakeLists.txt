@@ -13,7 +13,7 @@ endfunction()
 if(NOT CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   require(program CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(prefixsort VERSION 0.8.0 LANGUAGES CXX)
+project(prefixsort VERSION 0.9.0 LANGUAGES CXX)
 # g++ 12 accepts the code, but compiles `co_await f(Aggregate{...})` into a double free.
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL Clang OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
   message(FATAL_ERROR
