@@ -7,7 +7,7 @@ import re
 from cluster_fixture import REPOSITORY
 
 SOURCE = REPOSITORY / "src"
-RELEASED = {2: "dd9c0b56caf8091f"}  # the formats of each released version of the folder
+RELEASED = {2: "dd9c0b56caf8091f", 3: "7177ed0817b6ae28"}  # the formats of each released version of the folder
 
 
 def stored_formats():

@@ -19,12 +19,16 @@ SECOND = [key for key in CDX_KEYS + ADDED if not key.startswith(REMOVED.encode()
 VERSIONS = {3: [*SECOND, b"appended"], 1: CDX_KEYS, 2: SECOND}
 
 
-@pytest.mark.parametrize("release", ["0.8.0"])
+@pytest.mark.parametrize("release", ["0.8.0", "0.9.0"])
 def test_every_version_restores_with_its_takedown(cluster, release):
     with tarfile.open(ARCHIVES / f"{release}-backup.tar.xz") as files:
         files.extractall(cluster.inputs)
     for version, keys in VERSIONS.items():
-        cluster.run("restore", "t", cluster.inputs, "--version", version)
+        restore = ["restore", "t", cluster.inputs, "--version", version]
+        if version == 1 and release != "0.8.0":  # whose backups do not say that they have appended lines
+            assert b"has appended lines" in cluster.run(*restore, check=False).stderr
+            restore.append("--discard-appended")
+        cluster.run(*restore)
         assert read(cluster, "t") == sorted(key for key in keys if not key.startswith(HIDDEN.encode()))
     cluster.run("takedown", "lift", "t", 1)
     assert read(cluster, "t") == sorted(SECOND)

@@ -28,7 +28,7 @@ from stored_by_release import (
 )
 from test_upgrade import restore
 
-RELEASES = ["0.8.0"]
+RELEASES = ["0.8.0", "0.9.0"]
 APPENDED = [b"org,host3)/appended/%d" % at for at in range(3)]
 HIDDEN = "org,host2)"
 

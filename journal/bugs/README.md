@@ -91,6 +91,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A copied folder counted before it was synced](copied-folder-counts-unsynced.md)
 - [A folder that was copied over another kept that one's tokens, or turned back into it](copied-folder-keeps-old-record.md)
 - [A copy of a job's folder makes a node delete the real files](copy-of-a-folder-deletes-the-files.md)
+- [Keepers that were given up while cut off, and an older snapshot, undid a commit](cut-off-keepers-and-older-machine-snapshot.md)
 - [One flipped bit in a host's record damaged every host's key](damaged-record-spreads.md)
 - [An early `cluster recover` dropped commits without `--accept-loss`](early-recover-needs-no-consent.md)
 - [etcd stays down after a restore](etcd-stays-down-after-a-restore.md)
@@ -357,6 +358,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A node that cannot dial out holds up a job with removals](node-without-dialling-holds-removals.md)
 - [Other tables' copies stopped posts](other-tables-copies-stop-posts.md)
 - [Other tables' posts failed a waiting append](other-tables-posts-fail-waiting-append.md)
+- [Other tables' repairs stop posts](other-tables-repair-stops-posts.md)
 - [A pause of two other nodes fails the drain of a healthy one](pause-of-others-fails-drain.md)
 - [A paused node stopped a table's posts for a minute](paused-gateway-stops-posts-for-a-minute.md)
 - [A paused holder of a `--remove` list stalled the job](paused-holder-stalls-removal-list.md)
@@ -378,6 +380,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A short stall of the disk refused a long look-up](short-disk-stall-refuses-lookup.md)
 - [A short pause of two nodes failed a `load` that was wholly stored](short-pause-fails-stored-load.md)
 - [A short pause of two nodes fails an upload that is wholly stored](short-pause-fails-stored-upload.md)
+- [A post waits for its table's whole repair](site-post-waits-for-whole-repair.md)
 - [A slow link to etcd's leader costs a sound leader its office](slow-etcd-link-deposes-leader.md)
 - [A slow large append stopped the small ones](slow-large-append-stops-small-ones.md)
 - [Links that slow down under copies cost etcd its quorum](slowed-links-cost-etcd-its-quorum.md)
@@ -516,6 +519,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A `lift` in mid-job spoilt the report](lift-spoils-report.md)
 - [Lists of chunks could pass the byte bound](lists-of-chunks-can-pass-the-bound.md)
 - [`ls` counts a copy that has just been lost](ls-counts-a-lost-copy.md)
+- [`ls` counted the copies of a stopped node whose heartbeat was still on its way](ls-trusts-a-queued-heartbeat.md)
 - [Many takedowns break restores bound](many-takedowns-break-restores-bound.md)
 - [With no fault, a merge failed every time: "the bound cannot pay"](merge-cannot-pay-with-no-fault.md)
 - [A merge counted its dropped input as added and removed](merge-counts-dropped-input-as-changed.md)
@@ -529,7 +533,9 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A report counts bytes that a fresh cut holds up](report-counts-bytes-of-fresh-cut.md)
 - [A report counted bytes that were stuck behind a cut](report-counts-bytes-stuck-at-cut.md)
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](report-counts-etcd-bytes.md)
+- [A report counted mirror bytes that a cut held up](report-counts-stuck-mirror-bytes.md)
 - [After resets, a report counted bytes that never left their machine](report-counts-unsent-bytes.md)
+- [A report lacked the second hop of relayed bookkeeping](report-lacks-relayed-bookkeeping.md)
 - [A leader that died after the verdict left a report without counts](report-lacks-the-last-count.md)
 - [A report lacked a repair that had ended](report-misses-a-finished-repair.md)
 - [A report missed the last bytes of a lost race](report-misses-a-lost-race.md)
@@ -538,11 +544,13 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A finished report shrank when the leader restarted](report-shrinks-after-leader-change.md)
 - [A restart from before a job was reported as a crash in it](restart-before-job-called-crash.md)
 - [A short step of the clock hid a failed job](short-clock-step-hides-failed-job.md)
+- [The members of a new etcd wiped each other's start](silent-member-stalls-new-etcd.md)
 - [Part of a repeated recovery file was said to count as replication](spare-repeats-count-as-replication.md)
 - [A node that was still starting was called crashed](starting-node-called-crashed.md)
 - [`unmatched` was wrong after a takedown, and marked exact](unmatched-after-takedown.md)
 - [`unmatched` was too high around merges under a takedown](unmatched-in-merges-under-takedowns.md)
 - [A night that was open during an upgrade had a wrong report](upgrade-spoils-open-nights-report.md)
+- [The test that a job adds no upkeep failed now and then](upkeep-test-meets-clock-check.md)
 
 ## An export's nodes disagreed on its place or its state
 
@@ -756,7 +764,9 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A slow `cat` gave keys that were taken down long before](slow-cat-outlives-takedown.md)
 - [A large sorted CDX answer gave lines that were taken down](sorted-answer-outlives-takedown.md)
 - [A slow client's look-up gave keys that were taken down meanwhile](spooled-lookup-outlives-takedown.md)
+- [An export whose last step was held up appeared with keys that were taken down](stalled-export-outlives-takedown.md)
 - [What a stolen token had added outlasted a rotation](stolen-tokens-edit-outlasts-rotation.md)
+- [A takedown and an append together break off a slow CDX answer](takedown-and-append-break-slow-cdx.md)
 - [A token for one table read another table's backup](token-reads-other-tables-backup.md)
 - [The rights on a view went by its name](view-rights-go-by-its-name.md)
 - [A view counted equal takedowns twice](view-shares-takedown-limit.md)
@@ -797,12 +807,14 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Starting 0.7.0 on an upgraded cluster deleted both copies of ranges](going-back-one-release-deletes-table.md)
 - [An old client confirmed a nearly empty backup](old-client-makes-empty-backup.md)
 - [An old leader ignored a token's tables](old-leader-ignores-table-rights.md)
+- [A backup of 0.8.0 that was copied over the data folders revived a token](overwriting-earlier-backup-revives-token.md)
 - [A cluster that an earlier release restores forgets later takedowns](restore-by-earlier-release-drops-takedowns.md)
 - [The upgrade dropped keys that were hidden only in a view](upgrade-drops-keys-hidden-in-view.md)
 - [An upgrade failed an open job on tmpfs](upgrade-fails-open-job-on-tmpfs.md)
 - [A job that was open during an upgrade lost a file](upgrade-in-mid-sort-loses-a-file.md)
 - [An error page that 0.8.0 took as keys outlived the upgrade](upgrade-keeps-refused-page.md)
 - [Upgrade passes takedown limit](upgrade-passes-takedown-limit.md)
+- [An upgrade strands a rotation that 0.8.0 broke off](upgrade-strands-broken-off-rotation.md)
 
 ## Others
 
@@ -823,6 +835,8 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A lasting refusal of a post was a 503](lasting-refusal-of-post-is-503.md)
 - [A late S3 object was said to fail a job](late-s3-object-fails-job.md)
 - [Without hard links, a keeper with later records never caught up](later-records-need-hard-links.md)
+- [A note that was left confirmed a stale export](left-note-confirms-stale-export.md)
+- [A takedown that is lifted during a restore stays lifted](lift-during-restore-stays-lifted.md)
 - [A lost cache fails a night that has an older new file](lost-cache-and-late-folder-fails-job.md)
 - [A lost cache fails a night](lost-cache-fails-a-night.md)
 - [A new cluster restores from an old copy of the backups](new-cluster-restores-old-copy.md)
@@ -849,3 +863,4 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A table's token took other names](table-token-takes-other-names.md)
 - [An accepted upload could have one copy, and was never repaired](uploads-were-never-repaired.md)
 - [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
+- [A keeper's log that lost its end passed for the whole](zeroed-block-halves-records.md)
