@@ -113,3 +113,27 @@ A third model restored all five looser tests, and ran each at least four times o
 - In `config_simulation_test.cpp`, a rival waits for its turn again.
 
 `proxied-post-undoes-delete` is now a broken promise, and the claim that no fix is possible has the case `held_back_post_undoes_delete`. `object-dodges-every-page` is now a loss. Its narrower claim is argued in [the journal](bugs/object-dodges-every-listing.md), and has no case. None of these bugs was fixed.
+
+## From 28920eb7 to 9d349ab0
+
+Another model that did not write these changes judged them by reading, with those that were prepared for release 0.9.0 (the last three rows); it built and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `storage/kept_versions_hold_removed_key` | Its bug was fixed for one removal, so the marked case now makes two, and waits 50 s for each job's files, not 40 s. The old steps run nowhere: `removed_keys_stay_after_next_merge` removes 100 keys and allows five of the nodes' minutes, not two, and the new unit test covers only the plan | **Looser,** slightly. To restore it, keep the text of 28920eb7 (one removal, 40 s) as a case without a mark, and give the mark to a sibling with two removals |
+| `folder_draft_test.cpp`, `repeat_fails_while_notes_are_cleared` | A fix was undone, since it confirmed stale exports. The case is unchanged but now marked. The unit test no longer demands that an interrupted clearing can be resumed | **Looser.** The demand was right, and the bug is declared open, but the marked case tries only S3. To restore it, add a marked case that interrupts the clearing of a folder's notes and demands that the repeat exits 0. Delete both marks with the next fix |
+| `freed_disks_still_called_full` | Its mark went to `slowed_links_cost_etcd_its_quorum`, which excuses no other failure. It begins anew only if the drain exits 1 for lack of a quorum and names no full disk | Restored; steps and limits are unchanged |
+| `connectors/object_dodges_every_long_listing`, `object_dodges_every_listing` | 2,000 skipped objects, and the object must move; it is marked as a loss. A sibling keeps the run with 1,000 | Restored; the defaults are unchanged |
+| `operator/sole_keepers_snapshot_undoes_rollback`, `operator/accepted_loss_undoes_takedown` | Once the nodes answer, one recovery of 150 s, and three tries of which one must succeed | Restored |
+| `faults/checker.py` | An overtaken read must fit the table's history, with a hidden key in the version and the known part that it opened | Restored |
+| `config_simulation_test.cpp` | Rivals take turns, and a step waits until none is due | Restored |
+| `test_honesty.py`, `test_a_job_adds_no_upkeep` | Each follower may once send a clock's answer of 41 bytes, with the same allowance for long numbers as its other calls | Forced: the leader checks its clock before it answers `submit`, as before other requests, and asks more machines if one is late. Any other excess, or a second answer, still fails |
+| `membership/early_change_ends_doubted_tokens` | The old tokens return with `--revive-tokens`, which a plain `sync` must name | Forced by the new flag. The same statuses are demanded in the same time |
+| `relays_test.cpp` | The fixture has a meter and byte counts, for a new test | As strict |
+| The marks `proxied-post-undoes-delete`, `object-dodges-every-page` | A broken promise and a loss, in place of "no fix" | As strict |
+| `connectors/two_slow_witnesses_lend_time` | After one failure under load, it is set up anew, five times at most, if the job stands at three fifths of its sort after 75 s | **Looser.** A job that stays in its listing still fails. But the excuse is drawn from the failure itself, and the limit is never measured: a crawler that got its share through lent time, which is the case's bug, looks the same. To restore it, delete `has_shares` and its `need_luck`. It may begin anew only if the three sound machines' measured answers gave a limit (20 s more than eight times their time) that both crawlers met |
+| `test_stored_backups.py` | It also restores 0.9.0's sample, whose version 1 must first be refused for the appended lines, and then takes `--discard-appended` | Stricter; the run for 0.8.0 is unchanged |
+| `test_stored_folders.py`, `test_folder_version.py` | 0.9.0's folders, and the formats of folder version 3, are added | Stricter |
+
+The retry in `two_slow_witnesses_lend_time` was then deleted. That case is marked as open instead, beside an unmarked sibling that demands only the end of the listing. No second model has read that.
+The earlier steps of `kept_versions_hold_removed_key` are now the unmarked `kept_versions_hold_key_removed_once`. No case for an interrupted clearing in a folder was added.

@@ -7,7 +7,8 @@ import re
 from cluster_fixture import REPOSITORY
 
 SOURCE = REPOSITORY / "src"
-RELEASED = {2: "dd9c0b56caf8091f", 3: "7177ed0817b6ae28"}  # the formats of each released version of the folder
+# The formats of each released version of the folder.
+RELEASED = {2: "dd9c0b56caf8091f", 3: "7177ed0817b6ae28"}
 
 
 def stored_formats():

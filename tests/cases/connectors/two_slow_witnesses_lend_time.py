@@ -7,13 +7,13 @@ import threading
 import time
 from pathlib import Path
 
-from cases.rig.basics import ROOT, need_luck
+from cases.rig.basics import ROOT
 from cases.rig.disks import Mount
 from cases.rig.inputs import write
 from cases.rig.local import LocalCluster
 
 
-def show(control):
+def follow_job(control):
     shared = Path(ROOT, "data", "shared")
     for number in range(10_000):
         write(shared / f"old{number}", [b"old %d\n" % number])
@@ -44,10 +44,11 @@ def show(control):
     if not control:
         threading.Thread(target=deliver, daemon=True).start()
     job = c.detach("submit", "t", "--shared", shared / "*", "--patience", "30s")
-    status, seconds = c.follow(job, 75)
-    # The limit grows with the others' time, so on a busy machine both may answer within it and get shares.
-    has_shares = status.get("state") == "running" and status["done"] * 5 == status["total"] * 3 > 0
-    need_luck(not has_shares, "the crawling machines to miss the listing's limit")
+    return c.follow(job, 75)
+
+
+def show(control):
+    status, seconds = follow_job(control)
     return status.get("state") != "committed", (
         f"after {seconds:.0f} s the job is {status.get('state')}, in phase {status.get('phase')}, "
         f"waiting for {status.get('waiting_for')!r}: {status.get('error')}"
