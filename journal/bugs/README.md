@@ -747,6 +747,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A half-rotten copy of the takedowns counted as whole](half-rotten-takedowns-count-as-whole.md)
 - [Kept versions hold a removed key on the disks](kept-versions-hold-removed-key.md)
 - [Lifted takedowns stayed in backups](lifted-takedown-stays-in-backups.md)
+- [A matched CDX line outwaits its takedown](matched-line-outwaits-takedown.md)
 - [An old takedown broke off a slow client's changes](old-takedown-breaks-slow-changes.md)
 - [A rebuilt cluster's backup ended earlier takedowns](older-backup-loses-its-takedowns.md)
 - [Any takedown broke off slow XML answers](other-takedown-breaks-slow-xml.md)
@@ -861,6 +862,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Start in rotation misses move](start-in-rotation-misses-move.md)
 - [A switched link mixed two nights where machines have copies](switched-link-mixes-copies.md)
 - [A table's token took other names](table-token-takes-other-names.md)
+- [Notes that could not be cleared confirmed a stale export](uncleared-notes-confirm-stale-export.md)
 - [An accepted upload could have one copy, and was never repaired](uploads-were-never-repaired.md)
 - [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
 - [A keeper's log that lost its end passed for the whole](zeroed-block-halves-records.md)
