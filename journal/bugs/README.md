@@ -851,6 +851,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Posts with ids block leaderless lookups](posts-with-ids-block-leaderless-lookups.md)
 - [`cluster recover` printed lines of JSON](recover-prints-log-lines.md)
 - [Cluster commands exited 0 when every node refused them](refused-commands-exit-0.md)
+- [A post that the next leader refused commits later](refused-post-commits-later.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](repeated-drain-exits-0.md)
 - [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
 - [A rotten old version stalled the backup of a sound one](rotten-old-version-stalls-backup.md)
