@@ -163,6 +163,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The fixes after 0.6.0, timed beside it |
+| [checking-0.9.0](checking-0.9.0.md) | The promises of 0.9.0 against a record of clients, and the runs of that release |
 | [what-the-later-fixes-cost](what-the-later-fixes-cost.md) | The fixes after 0.8.0, timed beside it |
 | [changed-tests](changed-tests.md) | Which tests changed with the fixes after 0.8.0, and why |
 | [releases](releases.md) | The commit of each release, and of the first working version |
