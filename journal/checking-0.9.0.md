@@ -25,7 +25,8 @@ The final program differs from the candidate only in how an export to S3 clears 
 |---|---|---|
 | Candidate | 766 of the 769 directed cases | 766 |
 | Final | The other three | 3 |
-| Final | About the first 360 of seeds 1 to 1,000 | All 359 that had ended when the run was stopped for lack of time |
+| Final | 616 of seeds 1 to 1,000; there was no time for the rest | 615. [Seed 540 failed](bugs/resets-at-leader-refuse-removal-list.md) |
+| Final | Seed 3007, with 1,000 nodes on 100 machines | None: [nodes passed `--memory`](bugs/thousand-nodes-pass-memory.md) |
 
 Three folders of an earlier run were in the way, so the harness printed only the first 325 directed results. The rest count as passed because it deletes only the folders of runs that pass, and none was left.
 The harness ran with its own small `--memory`. `leased_leader_cut_off_on_three` passed here, but failed in one earlier run, as its known issue says.

@@ -853,6 +853,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Cluster commands exited 0 when every node refused them](refused-commands-exit-0.md)
 - [A post that the next leader refused commits later](refused-post-commits-later.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](repeated-drain-exits-0.md)
+- [Resets at the leader refuse a job with a removal list](resets-at-leader-refuse-removal-list.md)
 - [A restore dropped overlapping takedowns](restore-drops-overlapping-takedowns.md)
 - [A rotten old version stalled the backup of a sound one](rotten-old-version-stalls-backup.md)
 - [A repeated `cluster recover` was suspected to fail](second-recover-fails.md)
@@ -863,6 +864,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [Start in rotation misses move](start-in-rotation-misses-move.md)
 - [A switched link mixed two nights where machines have copies](switched-link-mixes-copies.md)
 - [A table's token took other names](table-token-takes-other-names.md)
+- [Among 1,000 nodes, some pass `--memory`](thousand-nodes-pass-memory.md)
 - [Notes that could not be cleared confirmed a stale export](uncleared-notes-confirm-stale-export.md)
 - [An accepted upload could have one copy, and was never repaired](uploads-were-never-repaired.md)
 - [Whole restore revives revoked token](whole-restore-revives-revoked-token.md)
