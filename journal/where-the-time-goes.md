@@ -1,0 +1,44 @@
+# Where the time goes
+
+One table for each big change, from the main job at full size: how long it took beside the limit, when each phase ended, what the machines did meanwhile, and why the last were last.
+
+## Release 0.9.0, on 500 machines
+
+One run of 8805faf4 at full size: 3 TB, or 29 billion shuffled SURT keys that it was not tuned to. 800 machines were not to be had, so **500** each had 6 GB, uncached.
+Each had one core, 4 GiB, 100 Mbit/s, TLS and `--memory 2G`, in 20 racks. Traffic goes through tunnels that use the same core, and machines differ in speed.
+After both merges, all machines read the table back. Its order, count, bytes and digest were right; D was not compared. The figures are from the jobs' reports, and from each machine's kernel counters (`/proc/stat`, `/proc/net/dev` and `/proc/diskstats`), read once a second.
+
+| Seconds | First night | Until mirrored | A merge of 0.1% | A merge of 2% |
+|---|---|---|---|---|
+| It took; its client waited | **171**; 174.5 | **259** | **8.9**; 11.3 | **21.4**; 24.8 |
+| The limit: its bytes, spread evenly, at the links' full rate | **84** | 144 | 0.3 | 3.7 |
+| MB a machine | 1,051 | 1,799 | 3.6 | 46 |
+| Input read: half of the machines / 90% / the last | 11.5 / 16.5 / **33.5** | | | |
+| The plan is out | 36 | | 2.0 | 2.5 |
+| Sorted | 72 / 80 / 123 | | 1.6 / 1.6 / 1.7 | 1.7 / 1.8 / 2.1 |
+| Ranges done; or copies sent | 163 / 165 / 171 | 242 / 247 / 258 | 6.2 / 7.0 / 8.5 | 15.3 / 17.3 / 20.5 |
+| Up to the 90%: computing; sending; both | 20%; 36%; 26% | | 19%; 0; 0 | 45%; 1%; 2% |
+| On disk | 1% | | 0 | 0 |
+| Waiting for the plan; for other machines | **16%**; 2% | | 33%; 48% | 18%; 34% |
+| A median process's CPU | 66 | | 1.8 | 9.7 |
+| Its disk, GB read; written | 14.5; 7.5 | | 0.39; 0.005 | 0.46; 0.10 |
+| Why the last were last | Three slow machines held up the plan: their hosts took up to half of the core, or their kernels were slow. At the end, the last owners had slightly more bytes | Some links had more to send | Slower machines, or waiting for them | The same |
+
+A machine's second counts as *computing* if its core was over 85% busy, and as *sending* if its link was over 70% full.
+
+| The first night's seconds | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 | 60-70 | 70-80 | 80-150 | 150-160 | 160-170 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Mean Mbit/s received | 0 | 0 | 0 | 13 | 68 | 26 | 40 | 63 | 80 | 74 | 21 |
+| Mean core idle, % | 18 | 46 | 84 | 60 | 0 | 0 | 3 | 20 | 34 | 20 | 63 |
+
+**Links and cores take turns.** Links are empty for 36 s, and then half empty for 40 while all sorting runs ahead. After that a third of each core is idle.
+
+Two more limits are nearer than the links' full rate. A bare TCP all-to-all on the same machines carried 82 Mbit/s for a median machine, which would be **102 s** for these bytes; the mirror's few long streams carried 91.
+And a core was busy for **111 s**: 66 in the process, 32 in the tunnel and kernel, and 13 taken by its host.
+
+| Single requests, on that table | Typical | Slowest | The limit |
+|---|---|---|---|
+| A look-up, from 2,000 clients on the same cores, at 87,000 a second | 9 ms | 126 ms for a median machine's slowest 1% | One round trip, about 2 ms |
+| A post of 100 lines, from one writer (7 posts) | **1.2 s** | 3.9 s | Two round trips and a sync, about 5 ms |
+| From 20 writers: 5 a second in all | **3.8 s** | 5.7 s | |
+| After one machine of the 500 was destroyed | | **None confirmed for 73 s** | |
