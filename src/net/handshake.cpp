@@ -66,7 +66,7 @@ uint64_t make_nonce() {
 static_assert(std::endian::native == std::endian::little);
 struct [[gnu::packed]] Hello {
   std::array<char, 2> magic{'p', 's'};
-  char version = 9;  // of the messages too
+  char version = 10;  // of the messages too
   uint8_t tls = 0;
   NodeId node = kNoNode;
   uint64_t incarnation = 0;

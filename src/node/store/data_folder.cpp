@@ -14,7 +14,7 @@ namespace prefixsort {
 namespace {
 
 // Raise it with every change to what a folder holds that the last release would misread or destroy.
-constexpr int kFolderVersion = 3;
+constexpr int kFolderVersion = 4;
 
 constexpr std::string_view kIdentityStart = "prefixsort data folder, version ";
 

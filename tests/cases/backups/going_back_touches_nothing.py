@@ -1,4 +1,4 @@
-"""A cluster is upgraded from 0.8.0 and takes a merge. The programs of 0.7.0 and 0.8.0 must then refuse its
+"""A cluster is upgraded from 0.9.0 and takes a merge. The programs of 0.7.0 to 0.9.0 must then refuse its
 data folders, and change no data in them. In the control they are not started."""
 
 from pathlib import Path
@@ -13,7 +13,7 @@ ALL = range(3)
 
 
 def show(control):
-    programs = [OLD_RELEASE.with_name(release) for release in ("0.7.0", "0.8.0")]
+    programs = [OLD_RELEASE.with_name(release) for release in ("0.7.0", "0.8.0", "0.9.0")]
     need(all(map(Path.exists, programs)), "earlier releases: run scripts/setup-old-release in a full clone")
     c = HostCluster(len(ALL), program=programs[-1])
     c.must("submit", "t", stdin=b"a\n")
