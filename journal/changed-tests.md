@@ -17,19 +17,19 @@ It compared 5bdff834 (0.8.0) with 35fafc29, and the newer cases with the form in
 | `awkward_input_test.cpp`, `test_removal_lists.py` | More inputs must be refused | Stricter |
 | `list_check_test.cpp`, a bare mount point | The folder has another inode or device, as a real one does | Forced. The old set-up is a test of its own |
 | `update_plan_test.cpp`, a tiny merge | A range far above the mean must split; evenly large ones still must not | Forced |
-| `update_plan_test.cpp`, the known issue of tiny merges | The expected failure is gone | As strict: `layers/tiny_merges_never_split` demands the split of the real program |
+| `update_plan_test.cpp`, the known issue of tiny merges | The expected failure is gone | As strict: `nights/tiny_merges_never_split` demands the split of the real program |
 | `versions_test.cpp`, `test_etcd_answers.py`, `backups/one_hosts_expired_keys_fail_restore` | A message, a link and a type annotation | As strict |
 | `test_appends.py`, an append commits while a submit waits | Another upload holds both, since an uploading append holds nobody | Forced; the same refusal |
 | `test_cluster_recovery.py`, a retired node | Passes `--retire` | Forced |
-| `test_table_backups.py`, rotted copies; `layers/move_trades_sound_copy_for_rotten` | `verify` names the version that it read before | As strict |
+| `test_table_backups.py`, rotted copies; `copies/move_trades_sound_copy_for_rotten` | `verify` names the version that it read before | As strict |
 | `test_takedown_urls.py` | `/a/*` hides the folder's own page too | Forced |
 | `test_takedowns.py`, the number of pages | 10 pages, not 7, since takedowns shift none | Forced; hidden and absent URLs still look alike |
 | `test_views.py` | A view's takedown reaches its tables; rights go by its tables; `merge` says "is a view" | Forced. The request that got a null `hidden_keys` is now refused |
 | `faults/clerks.py`, `faults/ledger.py` | Numbers go on after `rm`; a view's takedown hides its tables' keys, which a submit keeps; `diff` hides applied takedowns | Forced; the model is still exact |
 | `faults/crawled.py` | Accepts both refusals of a repeat | Forced; a wipe must still explain each |
-| `connectors/mount_hangs_in_list_of_paths` | Counts `statx` as asking for a status | As strict |
-| `operator/full_disks_across_etcd_logs` | The set-up is bounded by its progress | As strict |
-| `operator/revoked_copy_success` | The control copies the folder, since the old token may not fetch new secrets | Forced; the same trigger |
+| `input/mount_hangs_in_list_of_paths` | Counts `statx` as asking for a status | As strict |
+| `catalogue/full_disks_across_etcd_logs` | The set-up is bounded by its progress | As strict |
+| `tokens/revoked_copy_success` | The control copies the folder, since the old token may not fetch new secrets | Forced; the same trigger |
 | The cases' `conftest.py`, `runner.py`, `test_cases.py` and README | Cases are admitted by cores; one gets etcd 3.4.16; a skip fails in CI | As strict, and stricter on skips |
 | `docs/promises.md` | A machine may be frozen with its clock | A stronger promise |
 
@@ -60,10 +60,10 @@ Another model that did not write these changes judged them by reading; it built 
 | `test_upgrade.py` | 0.7.0's files are read again, like those of older releases | Forced by the new rules of reading. The night after must still reuse all three |
 | `faults/clerks.py`, `faults/ledger.py` | Restored appends stay guarded against `submit` and `restore` | Forced, and exact both ways. That guard is not modelled for `rollback` |
 | `faults/checker.py`, `faults/steps.py` | Counts that are called exact must be; a killed client's job must have the version that its status gave | Stricter |
-| `connectors/s3_object_moved_during_listing_is_lost` | 1,000 skipped objects, and later 2,000, since a short listing is no longer walked | Forced; it still asserts that its trigger fired |
-| `connectors/object_dodges_every_listing` | A parameter for its marked sibling | As strict. Its object now moves only if short listings are walked again; the sibling is in the next section |
-| `operator/resumed_export_keeps_lost_takedown` | The restore also deletes the hosts' copies of takedowns | Forced: the takedown would no longer be lost. The same demands |
-| `storage/queued_upload_not_repaired` | The slow file has old times, so it is still read once | As strict |
+| `s3/s3_object_moved_during_listing_is_lost` | 1,000 skipped objects, and later 2,000, since a short listing is no longer walked | Forced; it still asserts that its trigger fired |
+| `s3/object_dodges_every_listing` | A parameter for its marked sibling | As strict. Its object now moves only if short listings are walked again; the sibling is in the next section |
+| `takedowns/resumed_export_keeps_lost_takedown` | The restore also deletes the hosts' copies of takedowns | Forced: the takedown would no longer be lost. The same demands |
+| `copies/queued_upload_not_repaired` | The slow file has old times, so it is still read once | As strict |
 | `new_file_fails_waiting_local_job`, `firewall_is_no_crash`, `mirror_without_room_never_ends`, `report_counts_bytes_stuck_at_cut`, `no_rebalance_under_appends` | A parameter for a sibling | As strict; the defaults are unchanged |
 | `later_machine_snapshot_undoes_rollback`, `late_leader_clears_opened_version`, `reads/_frozen.py`, `s3_stand_in.py`, `store_failing_calls_test.cpp`, `faults/appended.py`, `faults/leased.py`, `faults/trial.py` | Helpers take more options, and serve new tests. The checker skips only the table `steady`, whose writer checks it | As strict |
 
@@ -74,24 +74,24 @@ Another model that did not write these changes judged them by reading, with some
 | Test | Change | Verdict |
 |---|---|---|
 | `freed_disks_still_called_full` | It is marked, with `can miss`, for another bug: slowed links cost etcd its quorum. Now any failure of the drain is expected, also the stale "No space left" that the case was written for | **Looser.** To restore it, delete its mark, and give that to a sibling with the same steps that shows only the lost quorum. The first case may begin anew only if the drain fails for lack of a quorum and names no full disk |
-| `connectors/object_dodges_every_long_listing` | Its mark is gone and its text is unchanged. But its object moves only during a walk by prefix, which now takes 2,000 skipped objects, and it has 1,000. So the object never moves. By reading, it is still lost with 2,000 | **Looser.** To restore it, pass `pages=2`, as `s3_object_moved_during_listing_is_lost` now does, and mark it as a loss again until it holds. Keep the run with 1,000 as the test of the fix |
-| `operator/sole_keepers_snapshot_undoes_rollback`, `operator/accepted_loss_undoes_takedown`, the set-ups | `cluster recover` had one try of 150 s in the first, and three tries in the second. Now it is repeated after any failure, for 300 s (180 s a try) and 200 s. Triggers and verdicts are unchanged | **Looser,** slightly: a recovery that fails or hangs now and then passes. To restore them, wait until the started nodes answer, and then allow one try of 150 s, and three tries, as before |
+| `s3/object_dodges_every_long_listing` | Its mark is gone and its text is unchanged. But its object moves only during a walk by prefix, which now takes 2,000 skipped objects, and it has 1,000. So the object never moves. By reading, it is still lost with 2,000 | **Looser.** To restore it, pass `pages=2`, as `s3_object_moved_during_listing_is_lost` now does, and mark it as a loss again until it holds. Keep the run with 1,000 as the test of the fix |
+| `catalogue/sole_keepers_snapshot_undoes_rollback`, `takedowns/accepted_loss_undoes_takedown`, the set-ups | `cluster recover` had one try of 150 s in the first, and three tries in the second. Now it is repeated after any failure, for 300 s (180 s a try) and 200 s. Triggers and verdicts are unchanged | **Looser,** slightly: a recovery that fails or hangs now and then passes. To restore them, wait until the started nodes answer, and then allow one try of 150 s, and three tries, as before |
 | `faults/checker.py`, `faults/client.py`, a read that a takedown overtakes | The takedown must overlap, be of the same table, and hide a key within `--from`, `--to` and `--prefix` that was not yet printed. An export may fail likewise, which is forced. But the key may be of any version that the table ever had, or outside the read's `--part` | Mostly restored, and still **looser,** slightly. To restore it, take the keys only from versions that the read may have opened, and cut them with `Version.part` where the parts are known |
 | `config_simulation_test.cpp` | 5005e3ed adds a phase, which is stricter. A rival that is drawn while another runs is still dropped | Still **looser,** slightly. To restore it, keep `rival_mutex_`, count the rivals that are due under `mutex_`, and wait until none is |
 | `faults/patrons.py`, `faults/ledger.py`, `faults/clerks.py` | A failed read is excused only by a later takedown of what it read, which hides a key that it had yet to print | Restored |
 | `faults/audited.py` | Since bc4de0ec only `audit_repair_goes_on` may make up a shortfall from a later report | Restored, and unchanged since |
 | `appends/repair_under_steady_appends`, `appends/correction_during_drain_stops_posts`, the variants `killed` | The first now demands that no post is confirmed during the repair, where it demanded one. The second is gone | Forced: both asked for a commit beside single copies, which breaks a promise and which `append_commits_beside_single_copies` forbids. The default runs are unchanged |
 | `compaction_test.cpp`, a removed key | It must leave on the very night that no version has it, and not before, in place of after a week | Forced, and exact both ways. A new test demands that a new base is not rewritten |
-| `test_tokens.py`, `membership/finish_beside_new_token_ends_nothing` | Tokens that were made over HTTP are approved before a rotation | Forced. The first also demands the refusal, and the second has the same race |
-| `connectors/s3_object_moved_during_listing_is_lost` | 2,000 skipped objects, since a shorter listing is no longer walked | Forced; it still asserts that its trigger fired |
+| `test_tokens.py`, `tokens/finish_beside_new_token_ends_nothing` | Tokens that were made over HTTP are approved before a rotation | Forced. The first also demands the refusal, and the second has the same race |
+| `s3/s3_object_moved_during_listing_is_lost` | 2,000 skipped objects, since a shorter listing is no longer walked | Forced; it still asserts that its trigger fired |
 | `simulation/tasks.cpp` | A simulated node adds the bytes that the leader grants, not those that it asked for | Forced by the protocol |
-| `layers/no_rebalance_under_appends` | The wait ends early at a share of 0.6, not 0.5; its mark is gone | As strict: the 60 s, the workload and the demand of 0.5 stand, and an early pass needs more |
-| `layers/compaction_cuts_check_short` | A foreign file keeps the folder that the set-up mounts | As strict |
+| `appends/no_rebalance_under_appends` | The wait ends early at a share of 0.6, not 0.5; its mark is gone | As strict: the 60 s, the workload and the demand of 0.5 stand, and an early pass needs more |
+| `copies/compaction_cuts_check_short` | A foreign file keeps the folder that the set-up mounts | As strict |
 | `folder_draft_test.cpp`, `descent_test.cpp` | New signatures; an interrupted clearing is checked too | As strict |
-| `sorting/starting_node_called_crashed`, `membership/leader_without_dialling_stops_cluster` | If another node leads, the case is set up anew, five times at most | As strict: no promise settles who leads. Both checks come before the verdict is taken, and the commands before them must still succeed |
-| `files/switched_link_commits_two_nights`, `files/renamed_folder_mixes_copies`, `given_up_disks_outvote_commit`, `sole_keepers_snapshot_undoes_rollback`, `frozen_vm_serves_rotated_token` | A parameter for a sibling | As strict; the defaults are unchanged, and the last two have lost their marks |
-| `appends/_slow_sorts.py`, `rig/s3.py`, `history/rm_or_rollback_acts_twice` | Helpers take an option, or return a result | As strict |
-| `membership/new_disks_end_tokens_made_over_http` | None since it was added | As strict |
+| `jobs/starting_node_called_crashed`, `membership/leader_without_dialling_stops_cluster` | If another node leads, the case is set up anew, five times at most | As strict: no promise settles who leads. Both checks come before the verdict is taken, and the commands before them must still succeed |
+| `input/switched_link_commits_two_nights`, `input/renamed_folder_mixes_copies`, `given_up_disks_outvote_commit`, `sole_keepers_snapshot_undoes_rollback`, `frozen_vm_serves_rotated_token` | A parameter for a sibling | As strict; the defaults are unchanged, and the last two have lost their marks |
+| `appends/_slow_sorts.py`, `rig/s3.py`, `jobs/rm_or_rollback_acts_twice` | Helpers take an option, or return a result | As strict |
+| `tokens/new_disks_end_tokens_made_over_http` | None since it was added | As strict |
 | The mark `given-up-disks-and-machine-snapshot` | Its text is narrower, since older snapshots are fixed | As strict; a new case without a mark demands that fix |
 
 It also read the three new marks that say that no fix is possible.
@@ -120,18 +120,18 @@ Another model that did not write these changes judged them by reading, with thos
 
 | Test | Change | Verdict |
 |---|---|---|
-| `storage/kept_versions_hold_removed_key` | Its bug was fixed for one removal, so the marked case now makes two, and waits 50 s for each job's files, not 40 s. The old steps run nowhere: `removed_keys_stay_after_next_merge` removes 100 keys and allows five of the nodes' minutes, not two, and the new unit test covers only the plan | **Looser,** slightly. To restore it, keep the text of 28920eb7 (one removal, 40 s) as a case without a mark, and give the mark to a sibling with two removals |
+| `nights/kept_versions_hold_removed_key` | Its bug was fixed for one removal, so the marked case now makes two, and waits 50 s for each job's files, not 40 s. The old steps run nowhere: `removed_keys_stay_after_next_merge` removes 100 keys and allows five of the nodes' minutes, not two, and the new unit test covers only the plan | **Looser,** slightly. To restore it, keep the text of 28920eb7 (one removal, 40 s) as a case without a mark, and give the mark to a sibling with two removals |
 | `folder_draft_test.cpp`, `repeat_fails_while_notes_are_cleared` | A fix was undone, since it confirmed stale exports. The case is unchanged but now marked. The unit test no longer demands that an interrupted clearing can be resumed | **Looser.** The demand was right, and the bug is declared open, but the marked case tries only S3. To restore it, add a marked case that interrupts the clearing of a folder's notes and demands that the repeat exits 0. Delete both marks with the next fix |
 | `freed_disks_still_called_full` | Its mark went to `slowed_links_cost_etcd_its_quorum`, which excuses no other failure. It begins anew only if the drain exits 1 for lack of a quorum and names no full disk | Restored; steps and limits are unchanged |
-| `connectors/object_dodges_every_long_listing`, `object_dodges_every_listing` | 2,000 skipped objects, and the object must move; it is marked as a loss. A sibling keeps the run with 1,000 | Restored; the defaults are unchanged |
-| `operator/sole_keepers_snapshot_undoes_rollback`, `operator/accepted_loss_undoes_takedown` | Once the nodes answer, one recovery of 150 s, and three tries of which one must succeed | Restored |
+| `s3/object_dodges_every_long_listing`, `object_dodges_every_listing` | 2,000 skipped objects, and the object must move; it is marked as a loss. A sibling keeps the run with 1,000 | Restored; the defaults are unchanged |
+| `catalogue/sole_keepers_snapshot_undoes_rollback`, `takedowns/accepted_loss_undoes_takedown` | Once the nodes answer, one recovery of 150 s, and three tries of which one must succeed | Restored |
 | `faults/checker.py` | An overtaken read must fit the table's history, with a hidden key in the version and the known part that it opened | Restored |
 | `config_simulation_test.cpp` | Rivals take turns, and a step waits until none is due | Restored |
 | `test_honesty.py`, `test_a_job_adds_no_upkeep` | Each follower may once send a clock's answer of 41 bytes, with the same allowance for long numbers as its other calls | Forced: the leader checks its clock before it answers `submit`, as before other requests, and asks more machines if one is late. Any other excess, or a second answer, still fails |
-| `membership/early_change_ends_doubted_tokens` | The old tokens return with `--revive-tokens`, which a plain `sync` must name | Forced by the new flag. The same statuses are demanded in the same time |
+| `tokens/early_change_ends_doubted_tokens` | The old tokens return with `--revive-tokens`, which a plain `sync` must name | Forced by the new flag. The same statuses are demanded in the same time |
 | `relays_test.cpp` | The fixture has a meter and byte counts, for a new test | As strict |
 | The marks `proxied-post-undoes-delete`, `object-dodges-every-page` | A broken promise and a loss, in place of "no fix" | As strict |
-| `connectors/two_slow_witnesses_lend_time` | After one failure under load, it is set up anew, five times at most, if the job stands at three fifths of its sort after 75 s | **Looser.** A job that stays in its listing still fails. But the excuse is drawn from the failure itself, and the limit is never measured: a crawler that got its share through lent time, which is the case's bug, looks the same. To restore it, delete `has_shares` and its `need_luck`. It may begin anew only if the three sound machines' measured answers gave a limit (20 s more than eight times their time) that both crawlers met |
+| `input/two_slow_witnesses_lend_time` | After one failure under load, it is set up anew, five times at most, if the job stands at three fifths of its sort after 75 s | **Looser.** A job that stays in its listing still fails. But the excuse is drawn from the failure itself, and the limit is never measured: a crawler that got its share through lent time, which is the case's bug, looks the same. To restore it, delete `has_shares` and its `need_luck`. It may begin anew only if the three sound machines' measured answers gave a limit (20 s more than eight times their time) that both crawlers met |
 | `test_stored_backups.py` | It also restores 0.9.0's sample, whose version 1 must first be refused for the appended lines, and then takes `--discard-appended` | Stricter; the run for 0.8.0 is unchanged |
 | `test_stored_folders.py`, `test_folder_version.py` | 0.9.0's folders, and the formats of folder version 3, are added | Stricter |
 

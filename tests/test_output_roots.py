@@ -1,4 +1,4 @@
-"""The identities of output roots. tests/cases/connectors has machines that see different storage."""
+"""The identities of output roots. tests/cases/exports has machines that see different storage."""
 
 import json
 import shutil

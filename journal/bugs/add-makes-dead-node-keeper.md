@@ -12,6 +12,6 @@ Found by a tester (a model).
 
 A first version asked only the leader, which [forgets](add-takes-newest-host-for-unstarted.md).
 
-**Test.** `tests/cases/membership/add_makes_dead_node_keeper.py`.
+**Test.** `tests/cases/catalogue/add_makes_dead_node_keeper.py`.
 
 **Cost.** Such an `add` asks the leader, for up to 2 s, and may leave a rack that it warns of.

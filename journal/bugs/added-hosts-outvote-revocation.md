@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** An unconfirmed bundle names the last confirmed keepers. A lease on the tokens needs most of those, and a change must meet [the rule for a quorum](../agreed-configuration.md#which-keepers-are-enough).
 
-**Test.** `tests/cases/membership/added_hosts_outvote_revocation.py`.
+**Test.** `tests/cases/tokens/added_hosts_outvote_revocation.py`.
 
 **Cost.** Such hosts accept tokens only once the others are back, or `recover` has run.

@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** A range that only gains fewer than 1,000 keys is not. Each commit still has its line, and `cluster up` still rotates no log.
 
-**Test.** The case `ageing/append_logs_outgrow_the_table`.
+**Test.** The case `appends/append_logs_outgrow_the_table`.
 
 **Cost.** Small merges log less too.

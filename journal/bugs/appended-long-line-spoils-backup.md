@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** The same: readers take every block that a writer can make. So such backups of 0.8.0 need no change.
 
-**Test.** `tests/cases/sorting/appended_long_line_spoils_backup.py`.
+**Test.** `tests/cases/backups/appended_long_line_spoils_backup.py`.
 
 **Cost.** None.

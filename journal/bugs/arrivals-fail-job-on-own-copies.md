@@ -8,6 +8,6 @@ Found by a tester, a model. [An earlier fix](renamed-folder-mixes-copies.md) cau
 
 **Fix.** Where machines have copies, a node first asks the other nodes of its own machine for the list. Only a machine that took no part in the listing still has to guess, and it then leaves its share to the rest.
 
-**Test.** `files/arrivals_fail_job_on_own_copies`.
+**Test.** `input/arrivals_fail_job_on_own_copies`.
 
 **Cost.** With copies, a node may make a call to each other node of its machine, and waits some seconds for one that is paused.

@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** That of [the open tables](view-takedown-leaves-tables-open.md). A restore adds it as the table's own. A backup that 0.8.0 made still lacks it.
 
-**Test.** The case `reads/backup_lacks_view_takedown`.
+**Test.** The case `takedowns/backup_lacks_view_takedown`.
 
 **Cost.** None of its own.

@@ -8,7 +8,7 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A list and its folders are synced before the node answers, for every kind of input.
 
-**Test.** `power/blackout_and_new_file_fail_job`.
+**Test.** `input/blackout_and_new_file_fail_job`.
 
 **Cost.** Up to three syncs for each list that a node stores. It was not timed.
 

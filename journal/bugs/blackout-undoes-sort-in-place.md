@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** If the output is an input, its folder is synced too, or its file system if the folder cannot be opened.
 
-**Test.** `power/blackout_undoes_sort_in_place`.
+**Test.** `sort/blackout_undoes_sort_in_place`.
 
 **Cost.** One more sync.

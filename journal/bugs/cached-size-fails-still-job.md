@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Walks ask the server too, for files and folders, by the one function `ask_status`. That covers `--local` and lists of paths.
 
-**Test.** `files/cached_size_fails_still_job`.
+**Test.** `input/cached_size_fails_still_job`.
 
 **Cost.** On a network file system, each walk takes a round trip a file. It was not timed.

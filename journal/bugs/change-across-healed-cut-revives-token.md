@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** A leader alone confirms nothing. The command asks the keepers afresh, and those that answer must meet [the rule for a quorum](../agreed-configuration.md#which-keepers-are-enough).
 
-**Test.** `tests/cases/membership/change_across_healed_cut_revives_token.py`, and `ConfigQuorum.*`.
+**Test.** `tests/cases/tokens/change_across_healed_cut_revives_token.py`, and `ConfigQuorum.*`.
 
 **Cost.** One more round of calls if a keeper is absent.

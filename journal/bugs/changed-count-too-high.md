@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Its writer counts the distinct keys that the base's slices gave. So a merge's figures are exact, and so is the guard that acts on them.
 
-**Test.** `layers/changed_count_too_high`.
+**Test.** `nights/changed_count_too_high`.
 
 **Cost.** A comparison for each key that a segment takes. It was not timed.

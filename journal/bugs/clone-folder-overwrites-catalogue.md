@@ -8,6 +8,6 @@
 
 **Since then.** This check missed clones made from snapshots, and gave way to [one for all forks](abandoned-history-undoes-restored-cluster.md).
 
-**Tests.** `tests/cases/operator/clone_folder_overwrites_catalogue.py`.
+**Tests.** `tests/cases/catalogue/clone_folder_overwrites_catalogue.py`.
 
 **Cost.** One more field in a keeper's answer.

@@ -6,6 +6,6 @@
 
 **Fix.** It keeps a keyed hash of 128 bits.
 
-**Test.** `tests/cases/http/collapse_takes_memory.py`.
+**Test.** `tests/cases/cdx/collapse_takes_memory.py`.
 
 **Cost.** A hash for each line and `collapse`.

@@ -8,6 +8,6 @@ After a restart the cluster served an empty catalogue.
 **Fix.** Each path remembers whether it was written as a relative one, and is saved so. A new node or etcd member follows the node that it is modelled on.
 One set of all relative paths would not do for data folders: two hosts may spell one place in both ways.
 
-**Tests.** The case `operator/relative-paths`, and the first test of `tests/test_cluster_file.py`.
+**Tests.** The case `membership/relative-paths`, and the first test of `tests/test_cluster_file.py`.
 
 **Cost.** None. `./a` is saved as `a`.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** After each layer the walk starts from the top again, and skips those that it has read. A file that is deleted during its check fails it as missing. Commits, `verify`, repairs and moves all use this walk.
 
-**Test.** `tests/cases/layers/compaction_cuts_check_short.py`.
+**Test.** `tests/cases/copies/compaction_cuts_check_short.py`.
 
 **Cost.** None.

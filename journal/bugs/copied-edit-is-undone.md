@@ -8,6 +8,6 @@
 
 **Left.** An edit on fewer than half of the keepers is set aside by the next change.
 
-**Tests.** `tests/cases/operator/copied_edit_is_undone.py`, `tests/cases/operator/load_ignores_edited_file.py`.
+**Tests.** `tests/cases/membership/copied_edit_is_undone.py`, `tests/cases/membership/load_ignores_edited_file.py`.
 
 **Cost.** After such a copy, changes from other folders wait for one `cluster sync` from an edited one.

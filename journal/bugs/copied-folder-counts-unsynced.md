@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** It syncs each stored file, unless a check on record vouches for that very inode, and always the small files beside them. One `syncfs` would be shorter, but waits for other programs' writes too.
 
-**Test.** `tests/cases/power/copied_folder_counts_unsynced.py`.
+**Test.** `tests/cases/catalogue/copied_folder_counts_unsynced.py`.
 
 **Cost.** One more `stat` for each file at a start, and a sync for those without a check on record.

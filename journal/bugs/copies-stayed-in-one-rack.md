@@ -7,6 +7,6 @@ one of the two was ever asked.
 
 **Fix.** If the first cannot move, the other does. If neither can, as after a second merge, just the files that are too close move.
 
-**Tests.** The case `storage/stuck-in-one-rack`, and `CopiesMoveApartThoughTheirFamiliesHaveSecondCopiesInEveryRack` in `src/job/rebalancer_test.cpp`.
+**Tests.** The case `copies/stuck-in-one-rack`, and `CopiesMoveApartThoughTheirFamiliesHaveSecondCopiesInEveryRack` in `src/job/rebalancer_test.cpp`.
 
 **Cost.** Versions that are split so share fewer files on that node.

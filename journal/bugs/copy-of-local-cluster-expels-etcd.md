@@ -6,7 +6,7 @@
 
 **Fix.** It now refuses if one does, as a clone on a real host would find too. `cluster up` makes that check for all members before it starts any.
 
-**Tests.** The case `operator/copy-of-local-cluster-expels-etcd`.
+**Tests.** The case `catalogue/copy-of-local-cluster-expels-etcd`.
 
 **Cost.** One more connection attempt for each member that is started.
 

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** During a rotation only the new token may create others. `--finish` says how many created tokens stay valid.
 
-**Test.** `tests/cases/membership/created_tokens_outlast_rotate.py`.
+**Test.** `tests/cases/tokens/created_tokens_outlast_rotate.py`.
 
 **Cost.** A program that creates tokens needs the new token as soon as a rotation begins.

@@ -9,6 +9,6 @@
 That checksum names the files, so it cannot cover the ancestors, the former keepers or `confirmed`. A stored bundle now has a *seal* over those. One without a seal is of an earlier release.
 Nor was the bundle checked that a keeper had only accepted, though the next command builds on it. A damaged one now counts as forgotten, which the quorum allows for.
 
-**Tests.** `tests/cases/operator/damaged_record_spreads.py`, and `ConfigBundle.NoFlippedBitOfAStoredBundleGoesUnseen`.
+**Tests.** `tests/cases/catalogue/damaged_record_spreads.py`, and `ConfigBundle.NoFlippedBitOfAStoredBundleGoesUnseen`.
 
 **Cost.** None measured.

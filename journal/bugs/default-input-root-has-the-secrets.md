@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** [Any cluster's folder is known by its layout](write-token-reads-other-hosts-secrets.md), and such a token may name no files. The authority's key lies outside that folder, so input that is a PEM private key is refused by its content. Tar files of a backup were refused already. The default root stays, since it is now safe.
 
-**Test.** `reads/default_input_root_has_the_secrets`; `OtherContainersAreRefused`.
+**Test.** `tokens/default_input_root_has_the_secrets`; `OtherContainersAreRefused`.
 
 **Cost.** None.

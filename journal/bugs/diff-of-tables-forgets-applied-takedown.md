@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** A comparison gets all takedowns in force, and its ETag covers them. The fault harness's model had the same mistake, and is now stricter.
 
-**Test.** The case `recorded/diff_of_tables_forgets_applied_takedown`.
+**Test.** The case `takedowns/diff_of_tables_forgets_applied_takedown`.
 
 **Cost.** A `diff` fetches longer lists.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a member is awaited only if etcd still lists a predecessor, or its node runs.
 
-**Tests.** The case `operator/drain-blames-given-up-member`. `operator/repeated-drain-success` still holds.
+**Tests.** The case `membership/drain-blames-given-up-member`. `membership/repeated-drain-success` still holds.
 
 **Cost.** None.

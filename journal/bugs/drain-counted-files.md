@@ -7,6 +7,6 @@
 **Fix.** Up or down, the drain ends only when one list from the leader shows every kept version, dataset and open job's input safe without the node. It fails if some cannot be read. A node that is up must also
 have given up the files that the catalogue knows. The others stay, and the drain says so.
 
-**Tests.** The cases `operator/drain-empty-disk` and `operator/drain-never-ends`.
+**Tests.** The cases `membership/drain-empty-disk` and `membership/drain-never-ends`.
 
 **Cost.** The drain of a node that is up now also waits for other nodes' repairs, and fails if anything stays unreadable for twice the silence limit. `TableList` and `NodeStatus` have new fields.

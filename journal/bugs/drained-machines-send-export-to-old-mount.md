@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** `NodeWork::count_machines` now makes both counts, and leaves drained machines out of both. Backups and `output-root set` use the same counts.
 
-**Test.** `files/drained_machines_send_export_to_old_mount`.
+**Test.** `exports/drained_machines_send_export_to_old_mount`.
 
 **Cost.** A drained machine no longer makes up for one in use that is down.

@@ -8,6 +8,6 @@ Found by a tester, a model, in [an earlier fix](dead-disk-fails-local-load.md).
 
 **Fix.** After an error of a disk, the load gives the leader 8 s to hear that the disk has failed. Only then does it report the error. Listing and digesting take the same path.
 
-**Test.** `storage/dying_disk_fails_local_load`.
+**Test.** `uploads/dying_disk_fails_local_load`.
 
 **Cost.** A load that meets a full disk fails 8 s later.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** The command fails if no keeper answers. Without consent to loss, a new leader also demands that the keepers prove the last write with no help from those given up. So a survivor that misses the command's probe changes nothing either.
 
-**Test.** `tests/cases/membership/early_recover_needs_no_consent.py`.
+**Test.** `tests/cases/catalogue/early_recover_needs_no_consent.py`.
 
 **Cost.** A `recover` that comes too early must be run again.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A leader notes in the catalogue which dropped versions have had no reader for 10 s, and for 20 s, and the next goes on from there. Each still waits at least 10 s, which is two renewals. Simply waiting 10 s after every election was rejected: a reader that is paused for 20 s across one election would lose its version.
 
-**Test.** `tests/cases/layers/elections_keep_removed_table.py`.
+**Test.** `tests/cases/copies/elections_keep_removed_table.py`.
 
 **Cost.** Up to three small writes after an election, only if it finds a dropped version. The records `unread/N` are new.

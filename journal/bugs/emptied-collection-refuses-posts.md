@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** The same.
 
-**Test.** The case `replay/emptied_collection_refuses_posts`.
+**Test.** The case `cdx/emptied_collection_refuses_posts`.
 
 **Cost.** None.

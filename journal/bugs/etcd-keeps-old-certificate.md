@@ -9,6 +9,6 @@ for a client's certificate, so that can be seen without keeping the old key. Mem
 
 **Rejected.** Restarting while a member is down: each restart would cost the quorum.
 
-**Tests.** The cases `operator/finish-keeps-old-certificate` and `finish-as-root-keeps-old-certificate`.
+**Tests.** The cases `tokens/finish-keeps-old-certificate` and `finish-as-root-keeps-old-certificate`.
 
 **Cost.** `--finish` takes the time of three restarts, and needs every member up.

@@ -8,6 +8,6 @@ Found by a tester, a model, in [an earlier fix](s3-export-of-view-cannot-finish.
 
 **Fix.** If one of its files is neither open nor complete, its other uploads are aborted, so that no paused node can complete them. If none has appeared, the target is freed, and the present keys are exported. Otherwise the message says to remove the target, and names its hidden file.
 
-**Test.** `files/expired_view_export_never_ends`.
+**Test.** `exports/expired_view_export_never_ends`.
 
 **Cost.** Two or three requests for each file of an earlier try.

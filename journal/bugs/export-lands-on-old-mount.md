@@ -21,6 +21,6 @@ Three kinds of machine do not count: drained ones, as many as `output-root set -
 
 **No fix is possible for the rest.** If that machine is silent, it looks like a dead one. If its new storage is a local folder, it answers as a bare mount point does. In either case, one history has a single faulty machine, and the export must succeed; the control of `export-needs-most-machines` is just that. The other has a move, and the export must not. Every answer is the same in both, and only the operator knows.
 
-**Tests.** `connectors/one_machine_sees_new_server` holds. `connectors/export_lands_on_old_mount`, whose new storage is a local folder, is marked.
+**Tests.** `exports/one_machine_sees_new_server` holds. `exports/export_lands_on_old_mount`, whose new storage is a local folder, is marked.
 
 **Cost.** One machine with a wrong server at the root stops exports and backups until it is mended, drained or left out.

@@ -11,4 +11,4 @@ A cost of [the root's identity](../output-root-identity.md), which a tester, a m
 **Proof.** In one history, half of the machines have lost their mounts, and the others see the right root. In the other, the root has moved, that half has lost the new mount or is down, and the others were forgotten. Every node gives the same answers in both.
 The first asks for an export, and in the second it would land on the old server with exit 0, as in `two-machines-keep-replaced-root`. So one of the two must fail, and a refusal loses nothing. The same holds for a first export among machines that see different roots.
 
-**Test.** `connectors/export_needs_most_machines`, marked.
+**Test.** `exports/export_needs_most_machines`, marked.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** That step gives way to a disk's error. Commands that change the folder still finish it first, or fail.
 
-**Test.** `tests/cases/power/failed_token_change_stops_rm.py`.
+**Test.** `tests/cases/tokens/failed_token_change_stops_rm.py`.
 
 **Cost.** None.

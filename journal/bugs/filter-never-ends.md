@@ -7,7 +7,7 @@
 **Fix.** PCRE2 matches them (`src/http/cdx/pattern.cpp`), with a limit on its heap, and a callout at every step that ends a line's filters after 250 ms of CPU. A look-up that has used half a second of CPU becomes a transfer, which ends when its client leaves.
 RE2 is bounded by design, but lacks the lookaheads and back references that Python and Java have and that 0.6.0 took. PCRE2's `match_limit` alone is not enough, since one step can pass over a megabyte.
 
-**Test.** `tests/cases/http/filter_never_ends.py`, `tests/cases/http/filter_takes_memory.py`, and `tests/test_http_limits.py`.
+**Test.** `tests/cases/cdx/filter_never_ends.py`, `tests/cases/cdx/filter_takes_memory.py`, and `tests/test_http_limits.py`.
 
 **Cost.** A new library, linked statically. Callouts slow each match; that was not measured. `^` and `$` no longer match at a line end inside a field, as in Python.
 

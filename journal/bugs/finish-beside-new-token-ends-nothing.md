@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** A bundle lists the checksums of the whole bundles that it was made from. Commands go by those when they retry, install and check the nodes. `--finish` also checks that the rotation is closed before it says so.
 
-**Test.** `tests/cases/membership/finish_beside_new_token_ends_nothing.py`.
+**Test.** `tests/cases/tokens/finish_beside_new_token_ends_nothing.py`.
 
 **Cost.** A bundle grows by up to 2 KiB. Those of earlier releases lack the list, and open as before.

@@ -8,6 +8,6 @@
 
 **Left.** A copy that was made by 0.6.0 has no such checksum until its first `sync`.
 
-**Tests.** `tests/cases/operator/first_edit_erased_by_sync.py`.
+**Tests.** `tests/cases/membership/first_edit_erased_by_sync.py`.
 
 **Cost.** None.

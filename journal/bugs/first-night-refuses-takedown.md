@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** Takedowns and views share one test, `has_open_job`.
 
-**Test.** The case `reads/first_night_refuses_takedown`.
+**Test.** The case `takedowns/first_night_refuses_takedown`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by a tester, a model, that tried [the fix for moves past every walk](objec
 
 **Links.** The tester also read that a symbolic link could dodge every walk, and it did. The kernel reports a link to a folder as it does a file that the pattern skips. So the watch follows each rename of an old name, and fails the job if the latest name is a link that no walk showed. A link that is moved again at each of those looks escapes, as a file on another host does.
 
-**Tests.** `connectors/folder_dodges_unwatched_walks`, `link_dodges_every_walk` and `moved_folder_without_input_fails_job`.
+**Tests.** `input/folder_dodges_unwatched_walks`, `link_dodges_every_walk` and `moved_folder_without_input_fails_job`.
 
 **Cost.** One more look-up for each such folder, and five walks in place of two while they are busy; not timed.

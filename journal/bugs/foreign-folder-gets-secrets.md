@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** It does not if the folder remembers another cluster, and belongs to another catalogue than the host has served. The log of checks is saved only once a leader has taken the folder for its own. A host with a read-only cluster folder has no such note, and still replaces it.
 
-**Test.** `tests/cases/membership/foreign_folder_gets_secrets.py`.
+**Test.** `tests/cases/tokens/foreign_folder_gets_secrets.py`.
 
 **Cost.** None.

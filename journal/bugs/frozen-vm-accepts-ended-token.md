@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** [The check against another machine's clock](frozen-vm-serves-stale-reads.md) comes before any token is accepted over HTTP.
 
-**Test.** `tests/cases/reads/frozen_vm_accepts_ended_token.py`.
+**Test.** `tests/cases/tokens/frozen_vm_accepts_ended_token.py`.
 
 **Cost.** As there.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A job counts disk refusals by machine, and sends copies and recovery files to the machine with the fewest. It is only a preference, so a disk that gets room again can still be used.
 
-**Test.** `tests/cases/layers/full_disk_of_many_nodes_fails_jobs.py`.
+**Test.** `tests/cases/copies/full_disk_of_many_nodes_fails_jobs.py`.
 
 **Cost.** After one refusal, a machine may get no more copies in that job. Background moves even that out.

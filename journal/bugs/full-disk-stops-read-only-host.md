@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** It is serialized in a fixed order. The first start after an upgrade may still write it.
 
-**Test.** `tests/cases/power/full_disk_stops_read_only_host.py`.
+**Test.** `tests/cases/catalogue/full_disk_stops_read_only_host.py`.
 
 **Cost.** None.

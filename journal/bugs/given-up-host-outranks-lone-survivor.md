@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** `recover` always makes the gap.
 
-**Test.** `tests/cases/membership/given_up_host_outranks_lone_survivor.py`.
+**Test.** `tests/cases/catalogue/given_up_host_outranks_lone_survivor.py`.
 
 **Cost.** Each `recover` on real hosts raises the revision by 1,000.

@@ -8,6 +8,6 @@
 
 **Later.** A host that returned before `recover` ended still prevailed, so [that step now comes first](host-back-during-recover-undoes-it.md).
 
-**Tests.** `tests/cases/operator/given_up_host_undoes_recover.py`.
+**Tests.** `tests/cases/catalogue/given_up_host_undoes_recover.py`.
 
 **Cost.** The revision jumps after such a recovery.

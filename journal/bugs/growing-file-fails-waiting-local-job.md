@@ -13,4 +13,4 @@ Leaving it out loses keys in the second, as 0.7.0 did in `file-moved-from-down-n
 
 That was weighed and not built. It compares a folder's time with the job's start, and on FUSE, as in the case, or NFS, that time is from another clock. If that clock is behind, a file that was moved from the late node passes for new, and its keys are lost, where today the job only fails.
 
-**Tests.** `connectors/growing_file_fails_waiting_local_job` is marked. `new_file_fails_waiting_local_job` demands the right table or the file's name.
+**Tests.** `input/growing_file_fails_waiting_local_job` is marked. `new_file_fails_waiting_local_job` demands the right table or the file's name.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** [Each node confirms its list](moved-old-file-is-doubled.md) after all are in, so the job fails and names the file. A `touch` or `chmod` does the same.
 
-**Test.** `files/grown_common_file_doubles_table`, written from the tester's note, with the variant `load`.
+**Test.** `input/grown_common_file_doubles_table`, written from the tester's note, with the variant `load`.
 
 **Cost.** That of the other fix.

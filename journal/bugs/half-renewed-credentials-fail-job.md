@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** With a credentials file, every refusal that blames the keys is. Exports and backups share that code. The answer to a HEAD has no code, so it is not waited out.
 
-**Test.** `files/half_renewed_credentials_fail_job`.
+**Test.** `s3/half_renewed_credentials_fail_job`.
 
 **Cost.** A file with wrong keys is reported only after the retries.

@@ -14,7 +14,7 @@ A starting node first fetches from the keepers, so an address that was edited me
 **Rejected.** Keeping the file in the catalogue: `add` and `recover` must change it when there is no catalogue. For the same reason those two go on without a majority,
 and their revisions rank below any that had one. Breaking ties by checksum between hosts: it would overwrite files that were edited on each host before the first start.
 
-**Tests.** The cases `operator/stale-sync`, `concurrent-edit-erases-other`, `sync-cancels-rotate-finish` and `two-rotations-split-cluster`; `tests/test_cluster_file.py`.
+**Tests.** The cases `membership/stale-sync`, `concurrent-edit-erases-other`, `sync-cancels-rotate-finish` and `two-rotations-split-cluster`; `tests/test_cluster_file.py`.
 
 **Cost.** `drain`, `replace`, `rotate` and sending an edit need most keepers, or a leader. `sync` fails if no node answers. Revisions may skip numbers. Secrets can no longer be sent by editing them.
 A change takes two more rounds to the keepers, and an election one. `secrets/` has two more files, `installed` and `claim`, and the message changed.

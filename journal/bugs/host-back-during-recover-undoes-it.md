@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** It confirms the file, with its gap and any moved etcd members, before it tells the keepers to go on. Those that answer must be a quorum once the named nodes are given up, so a `recover` that cannot succeed confirms nothing.
 
-**Test.** `tests/cases/membership/host_back_during_recover_undoes_it.py`.
+**Test.** `tests/cases/catalogue/host_back_during_recover_undoes_it.py`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** The job's record keeps `--nodes` and the headers as they were typed, and the request id is looked up before any condition is judged. A refusal now says if the first job has committed.
 
-**Test.** `tests/cases/history/conditional_retry_refused.py`, `tests/cases/operator/retry_refused_after_drain.py`, and `tests/test_conditions.py`.
+**Test.** `tests/cases/jobs/conditional_retry_refused.py`, `tests/cases/jobs/retry_refused_after_drain.py`, and `tests/test_conditions.py`.
 
 **Cost.** A conditional upload with a request id learns of a 412 only after its body has been sent.
 

@@ -9,7 +9,7 @@ So `If-Match: *` and `If-None-Match: TAG` also no longer fail merely because ano
 
 A number that a client learnt before an `rm`, and sends after it, still names the new table's version. Only numbers that never start again would prevent that, and the manual says that they count from 1.
 
-**Test.** `tests/cases/history/if_match_overwrites_other_table.py`, and `tests/test_conditions.py`.
+**Test.** `tests/cases/jobs/if_match_overwrites_other_table.py`, and `tests/test_conditions.py`.
 
 **Cost.** A new field in the job's record. The headers of a change may have 4 KiB at most.
 

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** `sync` releases them too. Changes of tokens follow [the rule for a quorum](../agreed-configuration.md#which-keepers-are-enough) as other changes do, and the error names the absent nodes.
 
-**Test.** `tests/cases/membership/interrupted_move_needs_former_keepers.py`.
+**Test.** `tests/cases/catalogue/interrupted_move_needs_former_keepers.py`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@
 **Fix.** A change is made in memory, agreed on by the keepers, and installed through the same `pending` file that nodes use. Any command completes an install that was cut short.
 The secrets themselves show a rotation's stage, and `rotate` and `rotate --finish` each go on from it.
 
-**Tests.** The cases `operator/rotate-interrupted-keeps-token` and `rotate-interrupted-stops-cluster`; `tests/test_cluster_file.py` kills both commands at later and later renames.
+**Tests.** The cases `tokens/rotate-interrupted-keeps-token` and `rotate-interrupted-stops-cluster`; `tests/test_cluster_file.py` kills both commands at later and later renames.
 
 **Cost.** `secrets/` holds `rotating` or `finishing` while a command is unfinished.

@@ -6,6 +6,6 @@
 
 **Fix.** `json` and `cdxj` output is ASCII, and text says that it is UTF-8.
 
-**Test.** `tests/cases/http/json_breaks_cdx_toolkit.py`, which decodes as that client does. The real client was not run again.
+**Test.** `tests/cases/cdx/json_breaks_cdx_toolkit.py`, which decodes as that client does. The real client was not run again.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** While a keeper is being filled, the leader keeps up to 8 MiB of writes. If even more pass during one copy, it still begins again.
 
-**Test.** `tests/cases/ageing/keeper_never_catches_up_under_appends.py`.
+**Test.** `tests/cases/appends/keeper_never_catches_up_under_appends.py`.
 
 **Cost.** That much more of the leader's memory, for that time.

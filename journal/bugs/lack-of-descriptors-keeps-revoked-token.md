@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** A failed read notes nothing and renews nothing. A cluster file that was read but is wrong is still ignored, since an edit must not stop the nodes. Telling the two apart by the error's kind failed, as they share one. `ClusterWatch` had the same mistake.
 
-**Test.** `tests/cases/power/lack_of_descriptors_keeps_revoked_token.py`.
+**Test.** `tests/cases/tokens/lack_of_descriptors_keeps_revoked_token.py`.
 
 **Cost.** A local node that cannot read its folder for 20 s refuses requests until it can.

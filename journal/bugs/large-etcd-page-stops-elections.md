@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** Any failure of a long page leads to short ones.
 
-**Test.** `tests/cases/membership/large_etcd_page_stops_elections.py`.
+**Test.** `tests/cases/catalogue/large_etcd_page_stops_elections.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** [That count is now exact](changed-count-too-high.md).
 
-**Test.** `layers/large_post_refused_for_false_repeats`.
+**Test.** `appends/large_post_refused_for_false_repeats`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ the whole segment in place of a recovery file, the other holder as the sender, o
 
 **Rejected.** Always flattening into the upload: the copy could not be tight, so every such repair would send and store more.
 
-**Tests.** The case `storage/full-survivor-cannot-repair`, `src/job/replica_repairer_test.cpp` and `tests/test_repair.py`.
+**Tests.** The case `copies/full-survivor-cannot-repair`, `src/job/replica_repairer_test.cpp` and `tests/test_repair.py`.
 
 **Cost.** A copy that is flattened into the upload is not tight. Nothing changes while disks have room.

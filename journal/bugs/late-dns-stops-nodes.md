@@ -6,6 +6,6 @@
 
 **Fix.** It exits with 1, for every port and whatever the resolver says: a name server that is starting may also deny that a name exists.
 
-**Tests.** The case `operator/dns-late-exit-2`.
+**Tests.** The case `membership/dns-late-exit-2`.
 
 **Cost.** A node with a misspelt host is restarted every two seconds.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Every `string` field of every message is now `bytes`, so nobody has to judge which can hold a user's bytes. That covers `phase`, `waiting_for`, `obstacle` and `kept_folder`. Both types are the same on the wire, so a report that 0.8.0 stored now parses. The keys of one map stay strings, as protobuf demands: they are the fixed names of the secrets. No message can now be written that does not parse. Skipping a report that is unreadable for another reason was rejected: a table's totals come from it, and guards and merges would act on zeros.
 
-**Test.** `sorting/latin1_file_name_ends_all_leaders`. `tests/test_schemas.py` refuses a new `string` field.
+**Test.** `jobs/latin1_file_name_ends_all_leaders`. `tests/test_schemas.py` refuses a new `string` field.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A listing says how deep in its path each folder's file system begins. A machine is passed over if it has none of the listed files, and its folder is another inode, on a file system that begins further out. The inode keeps the file server itself, which needs no mount, from being passed over. Most machines must still agree.
 
-**Test.** `files/leftovers_fail_shared_job`.
+**Test.** `input/leftovers_fail_shared_job`.
 
 **Cost.** None.

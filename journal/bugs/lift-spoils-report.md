@@ -6,6 +6,6 @@
 
 **Fix.** Takedowns are looked at only where a job decides on reuse. Later steps read the base's list, which does not change.
 
-**Test.** `tests/cases/history/report_wrong_after_lift.py`.
+**Test.** `tests/cases/takedowns/report_wrong_after_lift.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ A list that an earlier release wrote is [not reused](upgrade-keeps-misread-input
 
 The first idea was to fix a job's takedowns when it starts. That would make a merge drop keys for good under a takedown that came after it was accepted.
 
-**Test.** `tests/cases/history/lifted_keys_never_return.py`, and `test_a_table_that_lacks_the_keys_of_a_lifted_takedown_heals` on what 0.6.0 stored.
+**Test.** `tests/cases/takedowns/lifted_keys_never_return.py`, and `test_a_table_that_lacks_the_keys_of_a_lifted_takedown_heals` on what 0.6.0 stored.
 
 **Cost.** A new field in a record.

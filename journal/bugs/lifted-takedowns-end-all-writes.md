@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** The next id follows the last. Lifted takedowns may take an eighth of the leader's share, and beyond that the longest lifted are dropped. The last of each name stays, to hold the count, so each name that ever had one still costs a record.
 
-**Test.** The case `ageing/lifted_takedowns_end_all_writes`.
+**Test.** The case `takedowns/lifted_takedowns_end_all_writes`.
 
 **Cost.** `takedown list` no longer has every lifted takedown for ever.

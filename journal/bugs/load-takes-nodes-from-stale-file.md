@@ -6,6 +6,6 @@
 
 **Fix.** It asks the leader for its cluster file, and picks them from that. `cluster status` also shows `retired` where `drained` has been unset by hand.
 
-**Tests.** The case `operator/stale-load`.
+**Tests.** The case `jobs/stale-load`.
 
 **Cost.** One more call for each `load --local`.

@@ -8,6 +8,6 @@
 
 **Left.** What `cluster up` itself changes is on record only after the next other change.
 
-**Tests.** `tests/cases/operator/local_stale_edit_undoes_change.py`.
+**Tests.** `tests/cases/membership/local_stale_edit_undoes_change.py`.
 
 **Cost.** One more file among a local cluster's secrets.

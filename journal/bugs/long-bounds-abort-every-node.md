@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** The header is written in records of 1 MiB, and a record that is too long is an error of that one file. That also covers a member of a bundle that swells. [Splitters now have a limit](long-splitters-pass-leaders-memory.md) on later nights too.
 
-**Test.** `tests/cases/layers/long_bounds_abort_every_node.py` and `ExtremeKeys.ARecordThatReadersWouldRefuseIsAnError`.
+**Test.** `tests/cases/nights/long_bounds_abort_every_node.py` and `ExtremeKeys.ARecordThatReadersWouldRefuseIsAnError`.
 
 **Cost.** A header of over 1 MiB has several records. Earlier files read as before.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Later nights keep the same limit, a 64th of `--memory`, and at most 16 MiB. A splitter that adds up to 128 bytes is always allowed. After 70 merges the highest peak was 115 MiB. A table of 0.8.0 that is over the limit keeps its splitters, and gets no more long ones.
 
-**Test.** `tests/cases/sorting/long_splitters_pass_leaders_memory.py`.
+**Test.** `tests/cases/jobs/long_splitters_pass_leaders_memory.py`.
 
 **Cost.** Beyond the limit, keys that share a long stem stay in one range.

@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** They are counted apart.
 
-**Test.** The case `reads/long_takedown_shuts_view_cache`.
+**Test.** The case `takedowns/long_takedown_shuts_view_cache`.
 
 **Cost.** The cache may borrow more of the spill buffers' memory.

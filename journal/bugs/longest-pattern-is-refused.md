@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** It allows 4,096 bytes, and has a message of its own.
 
-**Test.** `files/longest_pattern_is_refused`.
+**Test.** `input/longest_pattern_is_refused`.
 
 **Cost.** None.

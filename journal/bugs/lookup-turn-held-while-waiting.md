@@ -7,7 +7,7 @@
 **Fix.** A `HEAD` becomes a transfer as its `GET` would. A takedown's body is read before its turn. A look-up that meets a lost range gives its turn back, and tries again four times a second for 15 s.
 Making it a transfer was rejected, since lost ranges would then use up those turns. Failing at once would turn a short outage into errors.
 
-**Test.** `tests/cases/http/head_scan_blocks_lookups.py`, `tests/cases/http/slow_takedown_blocks_lookups.py`, `tests/cases/http/lost_range_blocks_lookups.py`.
+**Test.** `tests/cases/http/head_scan_blocks_lookups.py`, `tests/cases/takedowns/slow_takedown_blocks_lookups.py`, `tests/cases/http/lost_range_blocks_lookups.py`.
 
 **Cost.** None seen.
 

@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** A post of over 32 KiB first asks for room, which is kept for it for 5 s.
 
-**Test.** The case `ageing/many_posts_at_once_pass_memory`.
+**Test.** The case `appends/many_posts_at_once_pass_memory`.
 
 **Cost.** One more call for such a post.

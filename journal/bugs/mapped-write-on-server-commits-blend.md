@@ -13,6 +13,6 @@ A plain file on a network or FUSE mount, whose time of change is under two minut
 
 **Left.** On a server's tmpfs, a mapping may be older than that. And a writer may rest during both reads of each node's piece, or put its bytes back. A piece that gives the same bytes twice, under the same times, answers just as a still file does: [a source that lies](source-that-lies.md).
 
-**Test.** `files/mapped_write_on_server_commits_blend`, on FUSE. NFS was not tried.
+**Test.** `input/mapped_write_on_server_commits_blend`, on FUSE. NFS was not tried.
 
 **Cost.** Such a new file crosses the network twice, and one thread reads each node's piece of it. That was not timed.

@@ -20,7 +20,7 @@ An [earlier fix](../starved-updates.md) took the lightest ranges first, and was 
 
 **Not chosen.** The base's D less three times the removed bytes is no lower limit, since a listed key may have any number of copies, and a prefix may take any number of keys.
 
-**Tests.** The cases `nights/one-takedown-stops-every-night` and `exchange/merge-of-known-keys-cannot-pay`, `tests/test_tight_merges.py`, `update_plan_test.cpp` and `job_budget_test.cpp`.
+**Tests.** The cases `takedowns/one-takedown-stops-every-night` and `nights/merge-of-known-keys-cannot-pay`, `tests/test_tight_merges.py`, `update_plan_test.cpp` and `job_budget_test.cpp`.
 
 **Cost.** With removals, the proof reads part of the base once more, and each holder fetches the whole list. Joining rewrites the table. Neither was timed.
 Stored plans have two more fields, and the messages that name a base's segments have changed.

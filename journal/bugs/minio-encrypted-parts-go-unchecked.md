@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** That ETag is binding on MinIO too. Other servers are left as they were, since nothing is known of them.
 
-**Test.** `files/minio_encrypted_parts_go_unchecked`.
+**Test.** `s3/minio_encrypted_parts_go_unchecked`.
 
 **Cost.** A release of MinIO that makes that ETag in another way would fail such a job as damaged. Only the tests' release was tried.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** The target checks a layer, and all below it, before it says that it has it (`vouch_for_layer`). One that fails is sent. Every copy of a delta takes this way. For a job's own copies an earlier check counts, since its commit has its own rule. The rebalancer also has the copy that stays checked before it gives one up. If that fails, both ends keep theirs, and the repairer sorts them out.
 
-**Test.** `tests/cases/layers/move_trades_sound_copy_for_rotten.py` and `RebalancerTest.NoCopyIsGivenUpUnlessTheOneThatStaysPassesItsCheck`.
+**Test.** `tests/cases/copies/move_trades_sound_copy_for_rotten.py` and `RebalancerTest.NoCopyIsGivenUpUnlessTheOneThatStaysPassesItsCheck`.
 
 **Cost.** A move reads one more copy of its range from disk, and a repair or move reads the layers that its target already has.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** A plain majority does for any edit that moves a keeper.
 
-**Test.** `tests/cases/membership/moved_folders_need_every_keeper.py`.
+**Test.** `tests/cases/catalogue/moved_folders_need_every_keeper.py`.
 
 **Cost.** Such an edit does not allow for a keeper that has gone back in time.

@@ -6,7 +6,7 @@
 
 **Fix.** A connection is closed once the file gives its peer another address. A node that gets a revision with a new address for itself calls that address, and stops unless it answers itself, as it does when only the spelling is new.
 
-**Tests.** The case `operator/moved-node-still-called-at-old-address`, also with `--variant wakes`, and `test_a_node_that_runs_at_its_old_address_stops`.
+**Tests.** The case `membership/moved-node-still-called-at-old-address`, also with `--variant wakes`, and `test_a_node_that_runs_at_its_old_address_stops`.
 
 **Cost.** A node whose address is edited while it runs stops, and systemd starts it again. Until the old process has fetched the file, up to 25 heartbeats, both act as that node.
 

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** If there is a base, each node walks once more after all lists are in, beside their comparison. A file that has left makes all list again, and one that has changed fails the job by name, as it would for its reader. So all lists were true at one moment. That also covers `load --local` and a switched link. A look-up of each path was tried first, but would cost a request for each S3 object.
 
-**Test.** `files/moved_old_file_is_doubled`, with the variant `load`.
+**Test.** `input/moved_old_file_is_doubled`, with the variant `load`.
 
 **Cost.** One more walk and one more call a node, on later `--local` nights and loads. It was not timed.

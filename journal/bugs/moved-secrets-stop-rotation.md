@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** `cluster sync` refuses that edit on real hosts.
 
-**Test.** `tests/cases/membership/moved_secrets_stop_rotation.py`.
+**Test.** `tests/cases/tokens/moved_secrets_stop_rotation.py`.
 
 **Cost.** Another place for the secrets takes a symbolic link.

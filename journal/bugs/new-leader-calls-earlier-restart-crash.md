@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** That start follows from the time of submission, and [the node is dated by its process](starting-node-called-crashed.md). It rests on the two leaders' clocks, so a restart within their difference of the submission may be misjudged.
 
-**Test.** `sorting/new_leader_calls_earlier_restart_crash`.
+**Test.** `jobs/new_leader_calls_earlier_restart_crash`.
 
 **Cost.** None.

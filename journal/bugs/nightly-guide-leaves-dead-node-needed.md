@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** The guide has the option, and says to restore the node's files before the next night.
 
-**Test.** `operator/nightly_guide_leaves_dead_node_needed`, which runs the guide's command.
+**Test.** `jobs/nightly_guide_leaves_dead_node_needed`, which runs the guide's command.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** etcd's reserve also has 16 empty files. A keeper's has none, so one that must be filled or compact its log still waits for a free inode.
 
-**Test.** `tests/cases/power/no_inodes_no_etcd_after_restart.py`.
+**Test.** `tests/cases/catalogue/no_inodes_no_etcd_after_restart.py`.
 
 **Cost.** 16 inodes for each member.

@@ -8,6 +8,6 @@ Found by a tester, a model, in a fix that was not yet released.
 
 **Fix.** That proof also needs a byte that is not plain ASCII or NUL.
 
-**Test.** `files/nul_ended_fields_pass_for_utf16`.
+**Test.** `input/nul_ended_fields_pass_for_utf16`.
 
 **Cost.** None.

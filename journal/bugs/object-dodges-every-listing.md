@@ -22,6 +22,6 @@ Take any run of a job on input without the object, which commits. Now add the ob
 A prefix has no time that would show the moves. A folder has, so if another host moves a file on a network mount, the answers are not those without the file. They are those of hidden files that come and go, which the manual asks writers to make. Taking the requests in a random order only makes the moves less likely to fit.
 The same is left where inotify has no watch or queue to spare, since a refusal there would fail jobs for mere arrivals.
 
-**Tests.** `connectors/object_dodges_every_listing`, `object_dodges_listing_of_two_pages` and `file_dodges_every_walk` hold, and `settled_listing_test.cpp` has the arrivals. `object_dodges_every_long_listing`, which asserts that its object moved, and `object_dodges_every_page` are marked as losses. `s3_object_moved_during_listing_is_lost` has 2,000 skipped objects, since its trigger waits for a walk.
+**Tests.** `s3/object_dodges_every_listing`, `object_dodges_listing_of_two_pages` and `file_dodges_every_walk` hold, and `settled_listing_test.cpp` has the arrivals. `object_dodges_every_long_listing`, which asserts that its object moved, and `object_dodges_every_page` are marked as losses. `s3_object_moved_during_listing_is_lost` has 2,000 skipped objects, since its trigger waits for a walk.
 
 **Cost.** Not timed. A listing that ends in a walk first reads two pages or more in vain; others make fewer requests. Busy folders cost one watch, whose end takes some 15 ms.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Each place ends its block. No fallback was added for a failed estimate, since what is left to fail is the reading of the file, which the rewrite needs too.
 
-**Test.** `tests/cases/layers/odd_cdx_lines_stop_rewrites.py`.
+**Test.** `tests/cases/nights/odd_cdx_lines_stop_rewrites.py`.
 
 **Cost.** None.

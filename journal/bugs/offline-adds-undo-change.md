@@ -8,6 +8,6 @@
 
 **Left.** The added nodes run, but are no part of the cluster until they are added again from a current copy.
 
-**Tests.** `tests/cases/operator/offline_adds_undo_change.py`.
+**Tests.** `tests/cases/membership/offline_adds_undo_change.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Status, report, wait and cancel refuse a made-up record, as they do a missing one.
 
-**Test.** `tests/cases/history/old_commit_reported_cancelled.py`, and `JobHistoryTest.FilesThatComeBack`.
+**Test.** `tests/cases/jobs/old_commit_reported_cancelled.py`, and `JobHistoryTest.FilesThatComeBack`.
 
 **Cost.** None.

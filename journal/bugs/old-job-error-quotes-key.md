@@ -8,6 +8,6 @@ Left by the fix that keeps takedowns from that token, as its author, a model, no
 
 **Fix.** The two old messages lose their quotation where a job becomes JSON, which is the only form in which HTTP gives it.
 
-**Test.** `files/old_job_error_quotes_key`.
+**Test.** `upgrades/old_job_error_quotes_key`.
 
 **Cost.** None.

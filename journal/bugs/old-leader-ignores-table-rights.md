@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** The protocol's version is raised, so they refuse each other.
 
-**Test.** The case `reads/old_leader_ignores_table_rights`.
+**Test.** The case `upgrades/old_leader_ignores_table_rights`.
 
 **Cost.** All nodes and clients must be upgraded together.

@@ -10,6 +10,6 @@ Found by a tester, a model.
 
 **Not chosen.** Keepers could say when they last heard the client. That would also cover resets from two machines, but needs a new field. Resets from all machines [look just like a kill](rejecting-cut-fails-upload.md).
 
-**Test.** `exchange/one_rejecting_link_fails_upload`.
+**Test.** `uploads/one_rejecting_link_fails_upload`.
 
 **Cost.** A few small calls after each hang-up; not timed. If a client dies while it is cut off from all other running keepers, and one of them had it connected, its table waits for `--patience`, as for a silent client.

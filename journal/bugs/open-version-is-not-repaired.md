@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** They are repaired like the input of an open job. `file_lost` is no longer logged for a version that only readers hold.
 
-**Test.** `tests/cases/recorded/open_version_is_not_repaired.py`.
+**Test.** `tests/cases/copies/open_version_is_not_repaired.py`.
 
 **Cost.** A fault may have a dropped version repaired that its reader was about to close.

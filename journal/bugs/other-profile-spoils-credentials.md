@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A short reader takes only the named profile, skips nested lines and accepts a colon.
 
-**Test.** `files/other_profile_spoils_credentials`, with `colons`.
+**Test.** `s3/other_profile_spoils_credentials`, with `colons`.
 
 **Cost.** None.

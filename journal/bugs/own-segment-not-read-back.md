@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Both are read from the disk against their checksums before they count. At first that left runs in the page cache which had been written past it, as `tests/test_page_cache.py` showed, so those are dropped again.
 
-**Test.** `tests/cases/layers/own_segment_not_read_back.py`.
+**Test.** `tests/cases/copies/own_segment_not_read_back.py`.
 
 **Cost.** A first night reads its segments and runs once more before it commits.

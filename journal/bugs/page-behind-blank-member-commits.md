@@ -8,6 +8,6 @@ Found by a tester, a model, in [an earlier fix](page-behind-blank-lines-commits.
 
 **Fix.** A member of nothing but white space counts as an empty one did. zstd frames, `sort` and uploads take the same path.
 
-**Test.** `files/page_behind_blank_member_commits`.
+**Test.** `input/page_behind_blank_member_commits`.
 
 **Cost.** None.

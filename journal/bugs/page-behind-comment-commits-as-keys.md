@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A full head of comments, one of which spans lines, is taken for a page. Keys that are each a comment still pass. Blank lines have [a fix of their own](page-behind-blank-lines-commits.md).
 
-**Test.** `files/page_behind_comment_commits_as_keys`.
+**Test.** `input/page_behind_comment_commits_as_keys`.
 
 **Cost.** None.

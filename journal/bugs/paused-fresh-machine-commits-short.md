@@ -17,4 +17,4 @@ In the second, n2 alone sees `tuesday`, and the job must not commit without it. 
 Waiting for all of `--patience` and then going on would pass the case, but lose the file after a longer pause, and hold up every job beside a dead machine for ten minutes.
 It takes stale views on all machines that answer. A [list of paths](../../docs/input.md#lists-of-paths) under a new name each night avoids that, since a stale machine then lacks the list.
 
-**Test.** `files/paused_fresh_machine_commits_short`, marked.
+**Test.** `input/paused_fresh_machine_commits_short`, marked.

@@ -10,6 +10,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Elsewhere.** A reviewer, a model, named two more ways to count too few. One was the attempt that an audit calls off, above. The other is that an origin remembers only a range's last owner, so a race hides the first. A second model followed that by reading: the leader that starts a race marks the range as repeated itself, and a new leader asks for the ranges of any owner.
 
-**Test.** `sorting/paused_leader_hides_repeats`.
+**Test.** `jobs/paused_leader_hides_repeats`.
 
 **Cost.** All of such a range counts as repeated, however far it had got.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** While a version has an unreadable range, the sweep leaves all files of its table's earlier versions, and of jobs whose records are forgotten. A starting node deletes no layer: it lists a bare one as a segment, and so leaves it to the sweep.
 
-**Test.** `tests/cases/layers/put_back_layer_is_deleted.py` and `StoreLayers.OneWhoseDeltaIsGoneAtTheStartIsLeftToTheLeader`.
+**Test.** `tests/cases/copies/put_back_layer_is_deleted.py` and `StoreLayers.OneWhoseDeltaIsGoneAtTheStartIsLeftToTheLeader`.
 
 **Cost.** Dropped versions of such a table keep their space until the range is back, or its version is dropped too.

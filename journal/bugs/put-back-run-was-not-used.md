@@ -6,6 +6,6 @@
 
 **Fix.** A source that appears once its job has any segment or recovery file also makes the judge, and a running job's scheduler, look again.
 
-**Tests.** The case `storage/put-back-run-not-used`, and `ARunThatComesBackRestoresItsRange` in `src/job/replica_repairer_test.cpp`.
+**Tests.** The case `copies/put-back-run-not-used`, and `ARunThatComesBackRestoresItsRange` in `src/job/replica_repairer_test.cpp`.
 
 **Cost.** One more pass over a job's ranges for each source that is sorted again after a fault.

@@ -6,7 +6,7 @@
 
 **Fix.** If no line has the key of `alt_url`, it is tried without those escapes. Dropping them always would lose JSON bodies, whose keys keep `%0A`. Timestamps may have 17 digits, and `alt_url` may fill the request.
 
-**Test.** `tests/cases/http/pywb_replays_wrong_capture.py`, and `tests/test_cdx_lines.py`. They send what pywb sent; pywb itself was not run again.
+**Test.** `tests/cases/cdx/pywb_replays_wrong_capture.py`, and `tests/test_cdx_lines.py`. They send what pywb sent; pywb itself was not run again.
 
 **Cost.** Such a query opens the table twice.
 

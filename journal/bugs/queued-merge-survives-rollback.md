@@ -7,7 +7,7 @@
 **Fix.** The write that removes or rolls back a table also marks the records of its open jobs, uploads included. A marked merge fails.
 One test relied on the bug, to get a removal list that was cut for another version than the base. It now gets that from a `submit` ahead of the merge.
 
-**Test.** `tests/cases/history/queued_merge_survives_rollback.py`, and `tests/test_conditions.py`.
+**Test.** `tests/cases/nights/queued_merge_survives_rollback.py`, and `tests/test_conditions.py`.
 
 **Cost.** Two new fields in a record. A merge also fails if its table is rolled back and then forward again.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An attempt keeps one opening, and adds it to a request as that leaves. No more requests leave while a MiB of openings is under way.
 
-**Test.** The case `exchange/rebuild-copies-bounds-per-origin`.
+**Test.** The case `jobs/rebuild-copies-bounds-per-origin`.
 
 **Cost.** With bounds of hundreds of kilobytes, a range asks only a few origins at a time.

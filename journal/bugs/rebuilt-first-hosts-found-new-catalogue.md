@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** A leader asks those keepers of the file that its catalogue does not name. If two have another catalogue, which names them under a later revision, nobody leads, and commands say which folders to move. The rebuilt hosts still serve an empty catalogue until they hear from another. Founding only on a command would end that, but would change every set-up, and was not built.
 
-**Test.** `tests/cases/membership/rebuilt_first_hosts_found_new_catalogue.py`.
+**Test.** `tests/cases/catalogue/rebuilt_first_hosts_found_new_catalogue.py`.
 
 **Cost.** An election takes up to 0.6 s longer while two added keepers are silent.

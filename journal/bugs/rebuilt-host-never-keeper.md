@@ -9,6 +9,6 @@ the roles of a drained or dead node to a later node of the same machine.
 
 **Rejected.** Making the new host a machine of its own: if the old node returned, two copies on one host would count as two.
 
-**Tests.** The case `operator/same-host-name`; `tests/test_cluster_file.py` has three machines, and the etcd member.
+**Tests.** The case `membership/same-host-name`; `tests/test_cluster_file.py` has three machines, and the etcd member.
 
 **Cost.** `etcd` entries may have a field `node`. Every node on a real host has a thread that watches for a member of its own.

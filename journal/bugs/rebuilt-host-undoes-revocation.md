@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** Changes must meet [the rule for a quorum](../agreed-configuration.md#which-keepers-are-enough), which allows for one such keeper.
 
-**Test.** `tests/cases/membership/rebuilt_host_undoes_revocation.py`.
+**Test.** `tests/cases/tokens/rebuilt_host_undoes_revocation.py`.
 
 **Cost.** While the catalogue waits for a machine, changes of tokens and of the cluster file wait too.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** The command goes by the newest records' config, and waits up to two minutes if it has moved a member.
 
-**Test.** `tests/cases/membership/recover_with_one_added_host_gives_up_early.py`.
+**Test.** `tests/cases/catalogue/recover_with_one_added_host_gives_up_early.py`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@
 **Fix.** A reply says whether the peer refused the handshake, for its secret, release, TLS setting or address. A command that all nodes refuse fails before it changes its own copy.
 One that some refuse fails after it, and names them. `cluster status` gives the reason too, in place of its advice to recover.
 
-**Tests.** The case `operator/revoked-copy-success`; `tests/test_cluster_file.py`.
+**Tests.** The case `tokens/revoked-copy-success`; `tests/test_cluster_file.py`.
 
 **Cost.** A command tries a refusing node for five seconds, since it may be fetching new secrets.

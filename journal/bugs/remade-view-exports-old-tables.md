@@ -8,6 +8,6 @@ Found by a tester, a model, in [an earlier fix](s3-export-of-view-cannot-finish.
 
 **Fix.** The names of the view's tables count too. So does the output root's identity, which differs between clusters. Any other export is refused, since the target is taken.
 
-**Test.** `files/remade_view_exports_old_tables`.
+**Test.** `exports/remade_view_exports_old_tables`.
 
 **Cost.** An export of a view is not resumed across `output-root set`.

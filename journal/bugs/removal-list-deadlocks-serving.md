@@ -19,6 +19,6 @@ same threads serve. The order of waits was only a comment, and loans were not in
 
 **Not chosen.** Serving such slices on other threads leaves a cycle: an owner asks a late origin for nothing else, whichever job it is for.
 
-**Tests.** The case `exchange/removal-list-deadlocks-serving`, `node/sort_memory_test.cpp`, and `unlike_jobs_*` in the fault harness.
+**Tests.** The case `nights/removal-list-deadlocks-serving`, `node/sort_memory_test.cpp`, and `unlike_jobs_*` in the fault harness.
 
 **Cost.** A list that finds the sort's memory in use is sorted in an eighth of the node's, so in more runs. This was not timed.

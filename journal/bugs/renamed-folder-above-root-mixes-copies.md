@@ -8,6 +8,6 @@ Left by [an earlier fix](renamed-folder-mixes-copies.md), and found by a model t
 
 **Fix.** It looks at every folder of the path.
 
-**Test.** `files/renamed_folder_above_root_mixes_copies`.
+**Test.** `input/renamed_folder_above_root_mixes_copies`.
 
 **Cost.** Not timed. A machine with copies that it did not list also leaves its share to the others if entries arrive in two neighbouring folders above the root.

@@ -13,6 +13,6 @@ Arrivals in both look the same, and must not fail a job. So a machine that check
 
 **Elsewhere.** A renamed folder with an old link in it is caught by the same rule. A mount that is laid over the folder changes no time: [a source that lies](source-that-lies.md).
 
-**Tests.** `files/renamed_folder_mixes_copies`; `ListCheckTest.ACopyOutlivesArrivalsButNotARenamedFolder`.
+**Tests.** `input/renamed_folder_mixes_copies`; `ListCheckTest.ACopyOutlivesArrivalsButNotARenamedFolder`.
 
 **Cost.** This concerns only copies. A machine that did not list them leaves its share to the others if entries arrive both in a folder and in the one around it. At first [any second node of a machine did](arrivals-fail-job-on-own-copies.md).

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** The notes are removed only while the client is connected. A try that finds them, and the target published under its id, succeeds and removes them. Folders do the same. A repeat after a success is still refused.
 
-**Test.** `files/repeat_of_stopped_export_fails`; `APublishedDraftIsResumedUntilItIsCleared`.
+**Test.** `exports/repeat_of_stopped_export_fails`; `APublishedDraftIsResumedUntilItIsCleared`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@
 **Fix.** They wait until every member that replaced another has served, as etcd's own list shows, and until the keepers' rule no longer counts the old node.
 A new member that shows no beacon for 15 s fails the command, with the advice to install etcd there or to move it on.
 
-**Tests.** The case `operator/repeated-drain-success`.
+**Tests.** The case `membership/repeated-drain-success`.
 
 **Cost.** Any drain waits for a replacement that is still under way.

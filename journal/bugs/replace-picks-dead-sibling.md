@@ -6,7 +6,7 @@
 
 **Fix.** `replace` and `recover` drain all nodes of the machine that do not answer. If that step would still pick a node that is down, `replace` refuses at once and names it.
 
-**Tests.** The case `operator/replace-picks-dead-sibling`, and `test_replace_makes_no_dead_node_a_keeper`.
+**Tests.** The case `membership/replace-picks-dead-sibling`, and `test_replace_makes_no_dead_node_a_keeper`.
 
 **Cost.** Each of those nodes needs its own `drain --undo` if the machine returns.
 

@@ -7,7 +7,7 @@
 **Fix.** `copy_access` (`src/base/access.cpp`) copies owner, group, ACLs and mode, for `sort -o` and for exports that replace an empty folder. It also closes two other ways to gain access:
 an ACL that the draft inherits from its folder, and a group that cannot be kept.
 
-**Test.** `tests/cases/connectors/sort_acl_widens_group.py`, and `tests/test_sort_files.py`.
+**Test.** `tests/cases/sort/sort_acl_widens_group.py`, and `tests/test_sort_files.py`.
 
 **Cost.** Where there is no ACL and the group cannot be kept, the file is open to fewer people than before. ACLs of NFS version 4 are not copied.
 

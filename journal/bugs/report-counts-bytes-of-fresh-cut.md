@@ -13,6 +13,6 @@ If some are left when the leader stops asking, the report names that node in `un
 
 **A killed node** cannot say what its kernel went on to send, so no count of it can be exact. The report names it in `unknown`.
 
-**Tests.** `history/report_counts_bytes_of_fresh_cut` and `report_counts_bytes_for_paused_node`.
+**Tests.** `jobs/report_counts_bytes_of_fresh_cut` and `report_counts_bytes_for_paused_node`.
 
 **Cost.** Not timed. Such a job's report comes about a second later. Other jobs' calls on a closed connection are made again. A count's `lost` can now be set by its own node.

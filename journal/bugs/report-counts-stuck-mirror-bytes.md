@@ -10,6 +10,6 @@ Found by a tester, a model, that tried [an earlier fix](report-counts-bytes-of-f
 
 **A failed attempt.** Closing cut connections alone left 15 KB too many in one run of two.
 
-**Test.** `history/report_counts_stuck_mirror_bytes`, which held in 12 runs of 12.
+**Test.** `jobs/report_counts_stuck_mirror_bytes`, which held in 12 runs of 12.
 
 **Cost.** Not timed. The last count still includes mirror bytes that wait for a paused node, and leave only if it resumes.

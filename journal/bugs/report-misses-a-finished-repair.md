@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A repair is uncounted until its count is stored, so a report then makes its own and waits for it. A count that loses a node is made again, so that peers tell what that node sent. The audits now hold every report, not only the first, to all bytes from before it.
 
-**Test.** `sorting/report_misses_a_finished_repair`.
+**Test.** `jobs/report_misses_a_finished_repair`.
 
 **Cost.** Such a report waits until the silent node answers or is given up.

@@ -6,6 +6,6 @@
 
 **Fix.** It is checked again with each piece of a body and of a long response, and the connection is closed once it has ended.
 
-**Tests.** `tests/cases/operator/upload_outlives_rotate_finish.py`.
+**Tests.** `tests/cases/tokens/upload_outlives_rotate_finish.py`.
 
 **Cost.** Three to six `stat` calls for each piece. Not timed.

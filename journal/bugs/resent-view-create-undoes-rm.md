@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** Making a view takes a ticket and is remembered, as removals and rollbacks are.
 
-**Test.** The case `recorded/resent_view_create_undoes_rm`.
+**Test.** The case `reads/resent_view_create_undoes_rm`.
 
 **Cost.** One more call for each `view create`.

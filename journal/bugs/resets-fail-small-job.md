@@ -19,6 +19,6 @@ bytes cannot pay". It had really sent about 0.5 MB of a bound of 2 MB, and needs
 
 **Runs.** With all five, six of six jobs committed, 5 to 15 s after the last reset, with 0.65 to 1.11 MB of sorting bytes.
 
-**Tests.** The case `history/resets-fail-small-job`, and `auditor_test.cpp`. The fault harness no longer excuses a job that fails so after resets.
+**Tests.** The case `jobs/resets-fail-small-job`, and `auditor_test.cpp`. The fault harness no longer excuses a job that fails so after resets.
 
 **Cost.** The stopped attempts send their heads again. A job that is short of bytes while connections break gets up to 12 s more than its `--patience`. Heartbeats have one more field.

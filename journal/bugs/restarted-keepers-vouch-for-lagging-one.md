@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** The same. The stand-in itself still need not be verified, since a quorum of verified keepers vouches for its stamp.
 
-**Test.** `tests/cases/membership/restarted_keepers_vouch_for_lagging_one.py`.
+**Test.** `tests/cases/catalogue/restarted_keepers_vouch_for_lagging_one.py`.
 
 **Cost.** None beyond that fix's.

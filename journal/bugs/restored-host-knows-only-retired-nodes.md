@@ -6,6 +6,6 @@
 
 **Fix.** The leader compares its file with those of the nodes that it has long missed, every 25 heartbeats.
 
-**Tests.** `test_a_host_whose_old_file_names_no_running_node_is_sent_the_new_one`. The case `operator/restored-host-knows-only-retired-nodes` depends on timing: it held in both runs that were made just before the fix, probably because nodes that look for a leader pass the file on.
+**Tests.** `test_a_host_whose_old_file_names_no_running_node_is_sent_the_new_one`. The case `membership/restored-host-knows-only-retired-nodes` depends on timing: it held in both runs that were made just before the fix, probably because nodes that look for a leader pass the file on.
 
 **Cost.** One small call to each absent node in that time.

@@ -6,7 +6,7 @@
 
 **Fix.** It spells out the next line. Of a line over 1 KiB it has the start and a checksum, and if that line is gone the query gets a 400, since its place cannot be known.
 
-**Test.** `tests/cases/http/resume_key_skips_a_capture.py`, and `tests/test_cdx_lines.py`.
+**Test.** `tests/cases/cdx/resume_key_skips_a_capture.py`, and `tests/test_cdx_lines.py`.
 
 **Cost.** Keys are longer.
 

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** A node that the agreed file does not name as a keeper answers no reader's poll, so it neither vouches nor gives leases. It still does so in the moment between resuming and fetching that file.
 
-**Test.** `tests/cases/membership/resumed_keepers_vouch_for_old_table.py`.
+**Test.** `tests/cases/catalogue/resumed_keepers_vouch_for_old_table.py`.
 
 **Cost.** While keepers are being moved, those that leave no longer help to serve reads without a leader.

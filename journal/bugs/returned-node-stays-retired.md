@@ -11,7 +11,7 @@ fails, and asks for `drain --undo` or `drain --retire`. At first only the submis
 
 **Rejected.** Reading its files again unasked. The manual tells the operator to move them to another node, so their keys might come twice.
 
-**Tests.** The cases `operator/returned-node-stays-retired` and `queued-night-omits-returned-node`; `tests/test_cluster_file.py` has `merge`, `load` and a drain that fails.
+**Tests.** The cases `membership/returned-node-stays-retired` and `queued-night-omits-returned-node`; `tests/test_cluster_file.py` has `merge`, `load` and a drain that fails.
 
 **Cost.** A night may fail until someone decides. A file of 0.6.0 does not say why a node was retired. Such nodes were at first left out silently, as a later tester showed with
 `node-retired-before-upgrade-is-left-out`. They now count as retired while down, so one that still runs needs `drain --retire` once more.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** It stops looking after 40 s. By then a leader that it cannot find has fetched the change from a keeper, or lost its quorum.
 
-**Test.** `tests/cases/membership/revoke_needs_etcd.py`.
+**Test.** `tests/cases/tokens/revoke_needs_etcd.py`.
 
 **Cost.** Such a revocation takes about a minute.

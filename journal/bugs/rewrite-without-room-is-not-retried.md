@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** A pass in which a rewrite or a merge of deltas failed is repeated, after 2 s at first and 32 s in the end, or twenty times as long as it took.
 
-**Test.** `tests/cases/layers/rewrite_without_room_is_not_retried.py`.
+**Test.** `tests/cases/nights/rewrite_without_room_is_not_retried.py`.
 
 **Cost.** A lasting failure is logged at each try.

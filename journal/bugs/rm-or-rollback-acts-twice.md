@@ -10,6 +10,6 @@ A request whose ticket is older than what it remembers may have been carried out
 Two other ways were dropped on paper. Remembering ids for a time needs clocks that agree, and has no limit on memory. Naming the version to remove acts once,
 but cannot tell a retry from a lost race, so every retry would have to fail.
 
-**Test.** `tests/cases/history/rm_or_rollback_acts_twice.py`, and `TableChangesTest.ARepeatNeverActsAgainHoweverManyCameBetween`.
+**Test.** `tests/cases/jobs/rm_or_rollback_acts_twice.py`, and `TableChangesTest.ARepeatNeverActsAgainHoweverManyCameBetween`.
 
 **Cost.** One more round trip, and up to 8 KB written to the catalogue, for each `rm` and `rollback`. New fields in two messages and one record.

@@ -7,6 +7,6 @@
 **Fix.** Nothing stands in. The command fails, and lists the kept versions. Skipping only undone ones would still go several nights back without being asked.
 The fault harness's model allowed any lower number there. It now allows only the replaced version, and a refusal only if that is not kept.
 
-**Test.** `tests/cases/operator/rollback_picks_undone_version.py`, and `Versions.NoOtherVersionStandsInForTheOneThatWasReplaced`.
+**Test.** `tests/cases/jobs/rollback_picks_undone_version.py`, and `Versions.NoOtherVersionStandsInForTheOneThatWasReplaced`.
 
 **Cost.** Where the replaced version is gone, the operator has to name one.

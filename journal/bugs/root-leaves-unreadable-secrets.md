@@ -7,6 +7,6 @@
 **Fix.** What root writes in the cluster's folder goes to the file's last owner, or else to the folder's. A node confirms a change only if it can read its secrets.
 One that cannot logs `secrets_unreadable`, steps down and does not stand for election.
 
-**Tests.** The cases `operator/rotate-as-root-stops-cluster` and `finish-as-root-keeps-old-certificate`; `tests/test_cluster_file.py`.
+**Tests.** The cases `tokens/rotate-as-root-stops-cluster` and `finish-as-root-keeps-old-certificate`; `tests/test_cluster_file.py`.
 
 **Cost.** A node checks its secrets once a second.

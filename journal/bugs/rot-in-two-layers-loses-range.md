@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Nodes list an unreadable layer without its digest, so the leader can tell. While a range is lost, `LayerSalvage` has each layer that a set-aside delta lacks sent by any node that can read it. The delta then counts again, and the usual repair follows. With more layers this takes turns in both directions. Holders merge deltas on their own, so a layer that only one of them ever had cannot be replaced.
 
-**Test.** `tests/cases/layers/rot_in_two_layers_loses_range.py`.
+**Test.** `tests/cases/copies/rot_in_two_layers_loses_range.py`.
 
 **Cost.** None while no file is set aside.

@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** After a failed read, a node still renews it if the secrets' own files are as it runs them.
 
-**Test.** `tests/cases/membership/rotten_record_stops_local_cluster.py`.
+**Test.** `tests/cases/catalogue/rotten_record_stops_local_cluster.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** For a view, half of the id stands for the command and the takedowns. If the target has another id of that command, all of that try's files are already uploaded, so they are completed from its notes, and the client says so. Replacing them with the present keys was rejected: S3 cannot fence a paused node, which could then mix or delete a later export's files. After a new takedown the command is still refused, since it would publish hidden keys. An export that had not begun to publish starts again.
 
-**Test.** `files/s3_export_of_view_cannot_finish`; `test_a_views_export_is_finished_as_it_was_begun_unless_keys_were_taken_down_since`.
+**Test.** `exports/s3_export_of_view_cannot_finish`; `test_a_views_export_is_finished_as_it_was_begun_unless_keys_were_taken_down_since`.
 
 **Cost.** One more note. An export of a view that 0.8.0 left unfinished is not resumed.

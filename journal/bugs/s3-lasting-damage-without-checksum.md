@@ -13,6 +13,6 @@ Left by [an earlier fix](s3-lasting-damage-commits.md), whose author, a model, a
 Under a KMS key the ETag is no function of the bytes that a client can compute, so both may have the same ETag, size and time. Each request that a reader may make then gets the same answer in both.
 The first forbids committing B. The second demands it, or no plain object under a KMS key that was stored without a checksum could be read, and the case's control is just that. Only the writer can add the evidence, by a checksum or by compression.
 
-**Tests.** `connectors/s3_cached_damage_without_checksum` holds. `connectors/s3_lasting_damage_without_checksum` is marked.
+**Tests.** `s3/s3_cached_damage_without_checksum` holds. `s3/s3_lasting_damage_without_checksum` is marked.
 
 **Cost.** A cache may hold such an object twice. The parameter was tried on MinIO alone.

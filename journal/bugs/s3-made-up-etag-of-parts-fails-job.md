@@ -12,4 +12,4 @@ Apart from times and counters of requests, only the ETag's digits differ. A part
 **Proof.** In one history, MinIO has the sound object B under a made-up ETag. In the other, it has A under its true ETag, and the way damages it into B in every answer. An MD5 of unknown bytes looks as random as a made-up one, so all answers can be the same.
 The first asks for a commit, and the second, which is the case `s3-lasting-damage-in-parts-commits`, forbids it. A refusal loses nothing, so the job refuses.
 
-**Tests.** `connectors/s3_made_up_etag_of_parts_fails_job` is marked. `s3-made-up-etag-gives-no-advice` demands the advice.
+**Tests.** `s3/s3_made_up_etag_of_parts_fails_job` is marked. `s3-made-up-etag-gives-no-advice` demands the advice.

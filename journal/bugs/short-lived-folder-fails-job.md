@@ -20,6 +20,6 @@ That one rule also covers symbolic links, which had their own.
 | a hidden folder | 20 | 20 |
 | a file that matches, against the manual's advice | 8 | 9 |
 
-**Tests.** `connectors/short_lived_folder_fails_job`, and `WhatComesJustBeforeTheWatchMayLeaveOrBeRenamed` and `ANewFileMayBeMovedPastEveryWalk` in `settled_listing_test.cpp`.
+**Tests.** `input/short_lived_folder_fails_job`, and `WhatComesJustBeforeTheWatchMayLeaveOrBeRenamed` and `ANewFileMayBeMovedPastEveryWalk` in `settled_listing_test.cpp`.
 
 **Cost.** Not timed. A file that dodges every walk by way of folders that are made during the listing is no longer caught: those have no watch, so it looks like one that has left.

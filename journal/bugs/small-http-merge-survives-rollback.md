@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** The node takes a ticket when the headers arrive. A rollback or removal notes its own number with the table, and the leader refuses a merge whose ticket is older.
 
-**Test.** The case `recorded/small_http_merge_survives_rollback`.
+**Test.** The case `appends/small_http_merge_survives_rollback`.
 
 **Cost.** One more call to the leader for each merge over HTTP.

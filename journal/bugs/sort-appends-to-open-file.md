@@ -7,7 +7,7 @@
 **Fix.** Such a file cannot be replaced by a rename, so it is emptied at the first write, when a sort has read all of its input. A merge whose output is one of its inputs goes through scratch runs first.
 The kernel now also resolves the path before the links are followed by hand, so `protected_symlinks` applies. That was a lead, and has no test.
 
-**Test.** `tests/cases/connectors/sort_dev_fd_output_doubles.py`, and `tests/test_sort_files.py`.
+**Test.** `tests/cases/sort/sort_dev_fd_output_doubles.py`, and `tests/test_sort_files.py`.
 
 **Cost.** `-o /dev/stdout >> FILE` emptied FILE, as GNU sort does, until [streams got one rule](report-erases-log.md).
 

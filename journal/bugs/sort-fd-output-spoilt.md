@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** SIGHUP, SIGINT, SIGQUIT and SIGTERM are put off until the copy has ended. That takes a handler, since a mask would pass them to another thread. The draft has a name during the copy, and is synced first if the output is an input. So after SIGKILL, a power cut or a failed write, all lines are in the scratch folder. No copy in place can be atomic.
 
-**Test.** `files/sort_fd_output_spoilt`.
+**Test.** `sort/sort_fd_output_spoilt`.
 
 **Cost.** One sync of the draft, when an input is overwritten in place.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Headers have a lock of their own. A slow `open` still holds up readers that need their next file, but no longer one that is in mid-file.
 
-**Test.** `files/sort_of_two_pipes_never_ends`.
+**Test.** `sort/sort_of_two_pipes_never_ends`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The source makes that comparison itself. `sort` also leaves standard input at its end, so that a following `cat` prints nothing.
 
-**Test.** `tests/cases/connectors/sort_stdin_after_header_refused.py`, and `tests/test_sort_files.py`.
+**Test.** `tests/cases/sort/sort_stdin_after_header_refused.py`, and `tests/test_sort_files.py`.
 
 **Cost.** None.

@@ -7,4 +7,4 @@ A limit that a model took from the manual. **It is open.**
 **No fix is possible.** A job knows its input only by what the source answers. If every machine read everything, they could notice that they differ. But a server that gives all of them the same wrong bytes
 answers every call as a sound server with those bytes does, and that job must commit. Only a checksum from the writer can tell, as gzip, zstd and S3 have, and those are checked.
 
-**Test.** `files/source_that_lies`, marked.
+**Test.** `input/source_that_lies`, marked.

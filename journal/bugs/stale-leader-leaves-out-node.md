@@ -7,6 +7,6 @@ The night committed without the new host's keys.
 
 **Fix.** A node that wins first fetches from most keepers. One that knows of a revision which it does not run with gives up its office, and does not stand again until it has that.
 
-**Tests.** The cases `operator/stale-leader-after-restart` and `stale-leader-drops-added-node`.
+**Tests.** The cases `membership/stale-leader-after-restart` and `stale-leader-drops-added-node`.
 
 **Cost.** An election takes one more round to the keepers.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** It also has the folder around each name that is looked up, and each list of paths that is a file. A machine with a newer list of paths objects to any difference. A folder that has lost its only file is known for the same one by other files on its device, so one stale machine is passed over then too. Objecting whenever there is no proof was rejected: one machine that lacks a new folder would fail every job.
 
-**Test.** `files/stale_majority_commits_deleted_file`, with `listed` and `alone`; `FilesElsewhereOnItsDeviceVouchForAnEmptiedFolder`.
+**Test.** `input/stale_majority_commits_deleted_file`, with `listed` and `alone`; `FilesElsewhereOnItsDeviceVouchForAnEmptiedFolder`.
 
 **Cost.** One more status call for each such folder.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Uptime counts from the start of the process. The first heartbeat is sent only once a call has shown that the connection stands, and the leader keeps the earliest date that any gives.
 
-**Test.** `sorting/starting_node_called_crashed`.
+**Test.** `jobs/starting_node_called_crashed`.
 
 **Cost.** One more call when a node starts.

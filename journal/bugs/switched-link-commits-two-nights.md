@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Machines now say which times of change they saw. If all saw the lister's, every reader is held to those. Where machines do have copies, the node that checked the list is held to its own walk, as before. Another node of that machine, or one that has restarted, still takes any older file of that size and time for its copy.
 
-**Test.** `files/switched_link_commits_two_nights`.
+**Test.** `input/switched_link_commits_two_nights`.
 
 **Cost.** Nine more bytes in each machine's answer.

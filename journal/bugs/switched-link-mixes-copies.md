@@ -10,6 +10,6 @@ Left by [an earlier fix](switched-link-commits-two-nights.md), as its author, a 
 
 **Left.** Two folders that are swapped by renaming, with files of equal names, sizes and times. That was [mended later](renamed-folder-mixes-copies.md).
 
-**Test.** `files/switched_link_mixes_copies`.
+**Test.** `input/switched_link_mixes_copies`.
 
 **Cost.** On copies, such a reader makes one `statx` for each step of a file's path. It was not timed. It also refuses a file behind a link that was made anew with the same target.

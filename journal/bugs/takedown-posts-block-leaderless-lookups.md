@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** That of [the lists of parts](part-lists-block-leaderless-lookups.md).
 
-**Test.** The case `reads/takedown_posts_block_leaderless_lookups`.
+**Test.** The case `takedowns/takedown_posts_block_leaderless_lookups`.
 
 **Cost.** One more call to the leader for each such request.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** That of [shrunk-table-stops-splitting](shrunk-table-stops-splitting.md): estimates follow what was committed. A split still needs two new keys in the range, so a table that only ever gets one line at a time waits for a larger post or a merge.
 
-**Test.** `tests/cases/layers/tiny_merges_never_split.py`.
+**Test.** `tests/cases/nights/tiny_merges_never_split.py`.
 
 **Cost.** The append that splits a range waits for its rewrite.

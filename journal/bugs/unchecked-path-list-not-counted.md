@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** The listing counts such lists, and the source with the first share adds them to its own count, so the job warns as for any such object. The damage itself cannot be seen without a hash. An export's notes are still read without that count; the server refuses a damaged upload id or ETag.
 
-**Test.** `files/unchecked_path_list_not_counted`.
+**Test.** `input/unchecked_path_list_not_counted`.
 
 **Cost.** None.

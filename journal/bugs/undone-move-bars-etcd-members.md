@@ -8,6 +8,6 @@ Found by a tester (a model).
 
 **Fix.** The entry gets the new revision.
 
-**Test.** `tests/cases/membership/undone_move_bars_etcd_members.py`.
+**Test.** `tests/cases/catalogue/undone_move_bars_etcd_members.py`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** pywb's three layouts with resolved revisits are known (checked against its `cdxobject.py`). A filter or `collapse` that would drop a line for a field that CDX lines never have, or a line that cannot be parsed, gets a 400. `collapse` keeps CDXJ lines that lack its field.
 
-**Test.** `tests/cases/http/collapse_by_number_gives_one_line.py`, and `tests/test_cdx_lines.py`.
+**Test.** `tests/cases/cdx/collapse_by_number_gives_one_line.py`, and `tests/test_cdx_lines.py`.
 
 **Cost.** One malformed line now fails a filtered query that reaches it.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Such a night reads all files and compares keys, and its report says why. Marking the count inexact was cheaper, but the check for CR line ends rests on the same matches.
 
-**Test.** `tests/cases/nights/unmatched_after_takedown.py`.
+**Test.** `tests/cases/takedowns/unmatched_after_takedown.py`.
 
 **Cost.** That night reads all of its input.

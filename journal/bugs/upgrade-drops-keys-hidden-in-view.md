@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** A `submit` leaves out only the keys of takedowns that were added to the table itself. Those of a view stay stored, and hidden by every route.
 
-**Test.** The case `reads/upgrade_drops_keys_hidden_in_view`.
+**Test.** The case `upgrades/upgrade_drops_keys_hidden_in_view`.
 
 **Cost.** To have such keys deleted, take them down on the table, or use `merge --remove`.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** [The old listing is kept whole](upgrade-in-mid-sort-loses-a-file.md), so no repeated field is merged. Its checksum is that of a single stripe, and still shows a change made during the upgrade.
 
-**Test.** `backups/upgrade_fails_open_job_on_tmpfs`.
+**Test.** `upgrades/upgrade_fails_open_job_on_tmpfs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** The new listing is only compared with the old one, and gives it holders. All else stays as the old release recorded it, and `even_shares` says which borders it has. That covers `.zst`, `.bgz`, S3 objects and restored clusters, which go the same way. A job of 0.7.0 that 0.8.0 has already listed again cannot be told from one of 0.8.0, so cancel that.
 
-**Test.** `backups/upgrade_in_mid_sort_loses_a_file`, with the variants `from_0_7_0` and `doubled`.
+**Test.** `upgrades/upgrade_in_mid_sort_loses_a_file`, with the variants `from_0_7_0` and `doubled`.
 
 **Cost.** One more field in the record of a job's input.

@@ -8,6 +8,6 @@ Found by a tester, a model, in an earlier fix.
 
 **Fix.** The number is now 2, for jobs, uploads and loads alike. One check took every other number for that of 0.6.0, and would have failed jobs that 0.8.0 left open. It now asks for 0.
 
-**Test.** `files/upgrade_keeps_refused_page`.
+**Test.** `upgrades/upgrade_keeps_refused_page`.
 
 **Cost.** Each table's first `submit` after the upgrade reads all of its files. It still sends only the difference.

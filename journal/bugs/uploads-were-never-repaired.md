@@ -9,6 +9,6 @@ or replaced while a job waited for it.
 **Fix.** The leader lists the nodes' files before it accepts a job with an upload, not after, and answers with the chunks that lack a copy. The client copies those, by the loop that `load` uses. From
 then until its verdict, all that a job was given has a repairer like a table's.
 
-**Tests.** The cases `history/upload-accepted-with-one-copy` and `storage/queued-upload-not-repaired`, and `tests/test_repair.py` for lists and removed datasets.
+**Tests.** The cases `uploads/upload-accepted-with-one-copy` and `copies/queued-upload-not-repaired`, and `tests/test_repair.py` for lists and removed datasets.
 
 **Cost.** An upload's answer waits for every node that is up, so a silent one delays it until it is given up. The job's start already waited for that. Repairs count as the job's `load` bytes. `Accepted` has a new field.

@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** One character in sixteen may be a stray. Eight whole line ends are proof too, if few other bytes are LF. `append`, `sort` and lists share the check.
 
-**Test.** `files/utf16_commits_as_keys`, with `cyrillic`; `AStrayByteDoesNotHideWideText`.
+**Test.** `input/utf16_commits_as_keys`, with `cyrillic`; `AStrayByteDoesNotHideWideText`.
 
 **Cost.** None.

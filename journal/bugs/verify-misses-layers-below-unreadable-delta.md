@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** That of [move-trades-sound-copy-for-rotten](move-trades-sound-copy-for-rotten.md): the target reads a layer before a copy rests on it, whoever found the delta bad.
 
-**Test.** `tests/cases/layers/verify_misses_layers_below_unreadable_delta.py`.
+**Test.** `tests/cases/copies/verify_misses_layers_below_unreadable_delta.py`.
 
 **Cost.** As there.

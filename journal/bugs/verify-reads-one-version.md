@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** Without `@N` it goes through every kept version, and reads each shared segment once. That alone did not end the case: `verify` found the damage, but `versions` showed two copies until the node's next heartbeat, so an operator could still be told that all was well. So `verify` now waits up to 5 s for the leader to stop counting a copy that it has found bad. Datasets still have only the nodes' own checks.
 
-**Test.** `tests/cases/layers/verify_reads_one_version.py`.
+**Test.** `tests/cases/copies/verify_reads_one_version.py`.
 
 **Cost.** `verify` takes longer by each segment that only older versions have.

@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** Equal lists count once. Different lists still share the limit, since one reader must hold them all. The message names the view, and the manual says so.
 
-**Test.** The case `reads/view_shares_takedown_limit`.
+**Test.** The case `takedowns/view_shares_takedown_limit`.
 
 **Cost.** None.

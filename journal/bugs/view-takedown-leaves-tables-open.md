@@ -11,6 +11,6 @@ It stays with the tables if the view is removed, and reaches the new tables if t
 
 Two other designs were thought through and not built. Looking through the views at each read would open the tables again at `view rm`. A copy in each table would multiply long lists by up to 32, and could be lifted in part.
 
-**Test.** The case `reads/view_takedown_leaves_tables_open`. `tests/test_views.py` has a view that is removed and made anew.
+**Test.** The case `takedowns/view_takedown_leaves_tables_open`. `tests/test_views.py` has a view that is removed and made anew.
 
 **Cost.** A new field in the takedown's record. A takedown can no longer hide keys in only one of two views of a table.

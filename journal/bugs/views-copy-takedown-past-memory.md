@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** Lists are shared by the hash of their takedowns. The cache stores another only while those that it has take under half of its room.
 
-**Test.** The case `reads/views_copy_takedown_past_memory`.
+**Test.** The case `takedowns/views_copy_takedown_past_memory`.
 
 **Cost.** Look-ups of a table whose list finds no room go to the leader.

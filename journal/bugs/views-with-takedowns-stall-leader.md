@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** The views are kept parsed and are passed once, and equal sets of tables are weighed once. A change of a view is no longer answered with the whole list.
 
-**Test.** The case `ageing/views_with_takedowns_stall_leader`.
+**Test.** The case `takedowns/views_with_takedowns_stall_leader`.
 
 **Cost.** A view takes some hundred bytes more of the leader's memory.

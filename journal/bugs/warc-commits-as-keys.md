@@ -8,6 +8,6 @@ Found by a tester, a model, in release 0.8.0.
 
 **Fix.** WARC and ARC are refused by name, each by its start and one of its fields.
 
-**Test.** `files/warc_commits_as_keys`; `WebArchivesAreRefusedButNotKeysThatResembleThem`.
+**Test.** `input/warc_commits_as_keys`; `WebArchivesAreRefusedButNotKeysThatResembleThem`.
 
 **Cost.** None.

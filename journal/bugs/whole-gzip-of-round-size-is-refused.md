@@ -8,6 +8,6 @@ Found by a tester, a model, in a fix that was not yet released.
 
 **Fix.** It suspects only powers of two.
 
-**Test.** `files/whole_gzip_of_round_size_is_refused`.
+**Test.** `input/whole_gzip_of_round_size_is_refused`.
 
 **Cost.** A sound file of just such a size, without a last LF, is still refused. The message says to add the LF.

@@ -16,7 +16,7 @@ from faults.network import isolated
 HERE = Path(__file__).resolve().parent
 MARKS = HERE / "open"
 OLD_RELEASE = REPOSITORY / "build" / "releases" / "0.4.0"
-FIRST_ON_PATH = {"membership/large-etcd-page-stops-elections": OLD_RELEASE.with_name("etcd-3.4.16") / "bin"}
+FIRST_ON_PATH = {"catalogue/large-etcd-page-stops-elections": OLD_RELEASE.with_name("etcd-3.4.16") / "bin"}
 MOST_SET_UPS = 5
 
 

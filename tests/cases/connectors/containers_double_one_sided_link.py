@@ -1,9 +1,0 @@
-"""As `containers-double-one-linked-file`, but one node has the file itself, and another a symbolic link."""
-
-from pathlib import Path
-
-from cases.connectors import containers_double_one_linked_file
-
-
-def show(control):
-    return containers_double_one_linked_file.show(control, Path.symlink_to)

@@ -1,7 +1,0 @@
-"""As `rejecting_cut_fails_upload`, but another job waits for the table."""
-
-from cases.connectors import rejecting_cut_fails_upload
-
-
-def show(control):
-    return rejecting_cut_fails_upload.show(control, job_waits=True)

@@ -1,7 +1,0 @@
-"""Of four machines, two are lost one after the other, of which one runs etcd. In the control, one is."""
-
-from cases.operator import blackout_waits_for_operator
-
-
-def show(control):
-    return blackout_waits_for_operator.show(control, four=True)

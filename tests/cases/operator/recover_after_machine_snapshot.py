@@ -1,7 +1,0 @@
-"""As `recover-after-snapshot`, but n0's whole machine returns to a snapshot, which leaves no trace."""
-
-from cases.operator import recover_after_snapshot
-
-
-def show(control):
-    return recover_after_snapshot.show(control, whole=True)

@@ -1,7 +1,0 @@
-"""As `firewall-is-no-crash`, but every job must go on without the silent node, whose input is shared."""
-
-from cases.history import firewall_is_no_crash
-
-
-def show(control):
-    return firewall_is_no_crash.show(control, must_go_on=True)
