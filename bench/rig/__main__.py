@@ -11,6 +11,7 @@ from collections.abc import Generator, Iterator
 from pathlib import Path
 
 from .duckdb import DuckDb
+from .machines import Machines
 from .nights import NightlyInput, generated_nights, stored_nights
 from .options import parse_options
 from .printing import link_seconds, print_medians, print_reads, print_trial, print_workload
@@ -109,14 +110,16 @@ def _benchmark(options: argparse.Namespace) -> None:
         links = Links(options.mbit, options.uplink_mbit, options.round_trip_ms, options.congestion)
         testbed = None
         if not options.loopback:
-            testbed = stack.enter_context(build_testbed(options.cores, links, work, options.cores_each))
+            machines = Machines(*(getattr(options, field.name) for field in dataclasses.fields(Machines)))
+            building = build_testbed(options.cores, links, work, options.cores_each, machines)
+            testbed = stack.enter_context(building)
         floor_s = link_seconds(workload.floor_bytes, testbed)
         print_workload(workload, floor_s)
         trials, reads = [], []
         for result in stack.enter_context(contextlib.closing(_take_turns(options, testbed, workload, work))):
             if isinstance(result, Trial):
                 trials.append(result)
-                print_trial(result, workload)
+                print_trial(result, workload, testbed)
             else:
                 reads.append(result)
             sys.stdout.flush()

@@ -8,6 +8,9 @@ from pathlib import Path
 from .nights import GENERATED_AS
 from .shell import BUILD
 
+# The proportions of the main job on real machines: see journal/full-size-rig.md.
+LIKE_FULL_SIZE = {"nodes": 12, "memory": "256M", "size": "9G", "core_share": 0.7, "slow_nodes": 2}
+
 
 def _path(text: str) -> Path:
     return Path(text).resolve()
@@ -70,6 +73,17 @@ def _add_testbed(parser: argparse.ArgumentParser) -> None:
     add("--disk", type=_path, default=tempfile.gettempdir(), metavar="DIR", help="/dev/shm is memory-backed")
 
 
+def _add_machines(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("slower machines").add_argument
+    like = " ".join(f"--{name.replace('_', '-')} {value}" for name, value in LIKE_FULL_SIZE.items())
+    add("--like-full-size", action="store_true", help=f"makes the defaults {like}")
+    add("--core-share", type=float, default=1, metavar="SHARE", help="of its cores that a node may use")
+    add("--slow-nodes", type=int, default=0, metavar="COUNT", help="the last nodes are slower")
+    add("--slow-share", type=float, default=1 / 3, metavar="SHARE", help="of the others' speed (a third)")
+    add("--disk-mb-s", type=float, default=0, help="each node's disk, uncached; needs --disk /dev/shm")
+    add("--disk-iops", type=float, default=3000, help="that disk's seeks a second (%(default)s)")
+
+
 def _add_contenders(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("contenders").add_argument
     add("--binary", type=_path, action="append", metavar="PATH", help="repeat it to compare builds")
@@ -95,11 +109,19 @@ def parse_options() -> argparse.Namespace:
     _add_input(parser)
     _add_nights(parser)
     _add_testbed(parser)
+    _add_machines(parser)
     _add_contenders(parser)
     parser.add_argument("--repeats", type=int, default=1, help="runs of each contender, taken in turns")
     parser.add_argument("--json", type=Path, metavar="FILE", help="write every figure here too")
     parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the nodes' logs here")
+    if parser.parse_args().like_full_size:
+        parser.set_defaults(**LIKE_FULL_SIZE)
     options = parser.parse_args()
+    is_slowed = options.core_share < 1 or options.slow_nodes > 0 or options.disk_mb_s > 0
+    if is_slowed and (options.loopback or options.spark or options.duckdb):
+        parser.error("only the product's nodes in namespaces can be slowed")
+    if not 0.1 <= options.core_share * (options.slow_share if options.slow_nodes else 1) <= 1:
+        parser.error("each node needs between 0.1 and 1 of its cores")
     if options.nodes < 3 or min(options.repeats, options.cores_each) < 1:
         parser.error("--nodes must be 3 or more, and --repeats and --cores-each 1 or more")
     if options.spark_only and not options.spark:

@@ -1,12 +1,14 @@
 """The figures, for people."""
 
 import statistics
+import textwrap
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from .product import TABLE
 from .reads import FRESH_TABLE, Reads
 from .testbed import PAYLOAD_SHARE, Testbed
+from .traffic import Timeline
 from .trial import Trial
 from .workload import Workload
 
@@ -48,7 +50,34 @@ def _print_counters(trial: Trial, workload: Workload) -> None:
     print(f"  all counters, at the end: {_bytes(sum(final.values()), trial.input_bytes)}")
 
 
-def print_trial(trial: Trial, workload: Workload) -> None:
+def _print_timeline(timeline: Timeline) -> None:
+    rows = {
+        "second": [f"{step * timeline.step_s:g}" for step in range(len(timeline.sent_mbit))],
+        "Mbit/s sent a node": [f"{mbit:.0f}" for mbit in timeline.sent_mbit],
+        "% of its cores": [f"{percent:.0f}" for percent in timeline.own_percent],
+        "% of a slow node's": [f"{percent:.0f}" for percent in timeline.slow_percent],
+    }
+    width = max(len(cell) for row in rows.values() for cell in row)
+    for title, row in rows.items():
+        if row:
+            print(f"  {title:18}", *(cell.rjust(width) for cell in row))
+    print(f"  used on these cores by other processes and the kernel: {timeline.others_percent:.0f}%")
+
+
+def _print_limits(trial: Trial, testbed: Testbed) -> None:
+    assert trial.report and trial.commit_cpu_seconds is not None
+    bytes_per_s = testbed.links.node_mbit * 1e6 / 8 * len(testbed.nodes)
+    ends = [("commit", trial.seconds, _count(trial.report, "sort", "replication"))]
+    if trial.mirrored_seconds is not None:
+        ends.append(("mirrored", trial.mirrored_seconds, _count(trial.final_report)))
+    for name, seconds, count in ends:
+        limit_s = max(count, 1) / bytes_per_s
+        print(f"  {name}: {seconds:.2f} s = {seconds / limit_s:.2f} x the links' limit of {limit_s:.2f} s")
+    cores = sum(node.core_share for node in testbed.nodes)
+    print(f"  its CPU to commit, spread over all {cores:.1f} cores: {trial.commit_cpu_seconds / cores:.2f} s")
+
+
+def print_trial(trial: Trial, workload: Workload, testbed: Testbed | None) -> None:
     print(f"\n{trial.contender}, night {trial.night}, {trial.night_kind}: {trial.seconds:.2f} s, checked")
     if trial.report:
         _print_counters(trial, workload)
@@ -60,11 +89,11 @@ def print_trial(trial: Trial, workload: Workload) -> None:
     if trial.timeline.first_keys_s:
         print(f"  the first keys moved at {trial.timeline.first_keys_s:.2f} s")
     if trial.timeline.sent_mbit:
-        each = f"each {trial.timeline.step_s} s:"
-        print("  Mbit/s sent a node,", each, *(f"{mbit:.0f}" for mbit in trial.timeline.sent_mbit))
-        print("  percent of its cores,", each, *trial.timeline.own_percent)
-        used = statistics.mean(trial.timeline.own_percent) + statistics.mean(trial.timeline.idle_percent)
-        print(f"  used on these cores by other processes and the kernel: {max(0, 100 - used):.0f}%")
+        _print_timeline(trial.timeline)
+    if trial.report and testbed and testbed.links.node_mbit > 0:
+        _print_limits(trial, testbed)
+    if trial.explanation:
+        print(textwrap.indent(trial.explanation, "  | ", lambda _: True), end="")
 
 
 def _columns(testbed: Testbed | None) -> dict[str, tuple[int, Callable[[Trial], float | None]]]:

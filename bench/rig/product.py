@@ -56,7 +56,7 @@ class Product:
         for index, host in enumerate(self.testbed.nodes):
             name = f"n{index}"
             command: Command = [self.binary, "node", "--cluster", self.work / "cluster.json", "--name", name]
-            stack.enter_context(background(host.wrap(command), self.work / f"{name}.log"))
+            stack.enter_context(background(host.wrap_node(command), self.work / f"{name}.log"))
 
     def ask(self, *words: str) -> dict[str, Any]:
         """Runs a command that prints JSON."""
@@ -82,6 +82,8 @@ class Product:
             run(self.command("job", "wait", str(trial.report["job"]), "--mirrored"))
         trial.cpu_seconds += cpu_seconds(self.pids)
         trial.final_report = json.loads(run(self.command("job", "report", str(trial.report["job"]))))
+        if re.search(r"^\s+explain\s", run([self.binary, "job", "--help"]), re.MULTILINE):
+            trial.explanation = run(self.command("job", "explain", str(trial.report["job"])))
         return mirrors_later
 
     def part_readers(self) -> Sequence[Command]:

@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from .machines import CoreQuota, Machines, core_quota, slow_disk
 from .shell import Command, background, run, wait_until
 
 SUBNET = "10.201.0.0/16"
@@ -39,6 +40,17 @@ class Host:
     namespace: str
     address: str
     cores: range = range(0)  # none means any
+    quota: CoreQuota | None = None
+    disk: Command = ()  # goes before a node's command
+
+    @property
+    def core_share(self) -> float:
+        """How many cores' worth it may use."""
+        return self.quota.cores if self.quota else len(self.cores)
+
+    def wrap_node(self, command: Command) -> Command:
+        """As `wrap`, and with this host's share of its cores and its disk."""
+        return [*(self.quota.join() if self.quota else []), *self.wrap([*self.disk, *command])]
 
     def wrap(self, command: Command) -> Command:
         """The command, run on this host."""
@@ -65,7 +77,7 @@ class Testbed:
 
     @contextlib.contextmanager
     def capped(self) -> Iterator[None]:
-        """Caps the links. Starting nodes and checking their output need not wait for thin ones."""
+        """Caps links and cores. Starting nodes and checking their output need not wait for slow ones."""
         caps = [(node, "eth0", self.links.node_mbit, HOST_QUEUE_S) for node in self.nodes]
         caps += [(self.client, f"port{k}", self.links.node_mbit, SWITCH_QUEUE_S) for k in range(len(caps))]
         caps += [(self.client, f"uplink{k}", self.links.uplink_mbit, SWITCH_QUEUE_S) for k in range(2)]
@@ -75,6 +87,9 @@ class Testbed:
                     tc = ["tc", "-n", host.namespace, "qdisc"]
                     run([*tc, "add", "dev", device, "root", *_token_bucket(mbit, queue_s)])
                     stack.callback(run, [*tc, "del", "dev", device, "root"])
+            for node in self.nodes:
+                if node.quota:
+                    stack.enter_context(node.quota.enforced())
             yield
 
     def recap(self, index: int, mbit: float, only_inbound: bool = False, queue_s: float = 0) -> None:
@@ -152,16 +167,22 @@ def _delay(client: Host, index: int, switch: str, delay_ms: float, work: Path) -
 
 
 @contextlib.contextmanager
-def build_testbed(cores: list[int], links: Links, work: Path, cores_each: int = 1) -> Iterator[Testbed]:
+def build_testbed(
+    cores: list[int], links: Links, work: Path, cores_each: int = 1, machines: Machines = Machines()
+) -> Iterator[Testbed]:
     """One node for each entry of `cores`, which is its first core."""
     name = f"psbench-{uuid.uuid4().hex[:8]}"
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(_namespace(Host(name, CLIENT_ADDRESS)))
         _add_switches(client, links)
         nodes = []
+        disk = slow_disk(machines, work) if machines.disk_mb_s > 0 else ()
         for index, core in enumerate(cores):
             address = f"10.201.{index // 200}.{index % 200 + 10}"
-            host = Host(f"{name}-{index}", address, range(core, core + cores_each))
+            quota = None
+            if (share := machines.share_of(index, len(cores))) < 1:
+                quota = stack.enter_context(core_quota(f"{name}-{index}", share * cores_each))
+            host = Host(f"{name}-{index}", address, range(core, core + cores_each), quota, disk)
             nodes.append(stack.enter_context(_namespace(host)))
             switch = "switch1" if links.uplink_mbit > 0 and 2 * index >= len(cores) else "switch0"
             _plug_in(client, nodes[-1], index, switch, links)

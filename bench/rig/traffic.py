@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import statistics
 import threading
 import time
 from collections.abc import Iterator
@@ -58,15 +59,16 @@ class Timeline:
     step_s: float = 1
     first_keys_s: float | None = None  # when keys began to cross the links
     sent_mbit: list[float] = field(default_factory=list)
-    own_percent: list[float] = field(default_factory=list)  # of its cores, used by the node's processes
-    idle_percent: list[float] = field(default_factory=list)  # the rest went to others, which spoils a run
+    own_percent: list[float] = field(default_factory=list)  # of the cores that it may use
+    slow_percent: list[float] = field(default_factory=list)  # likewise for slow nodes, which that leaves out
+    others_percent: float = 0  # of the nodes' cores, taken by other processes, which spoils a run
 
 
 @dataclass(frozen=True)
 class _Sample:
     time_s: float
     sent_bytes: int
-    own_s: float
+    own_s: list[float]  # of each node
     idle_s: float
 
 
@@ -82,14 +84,14 @@ def cpu_seconds(pids: list[int]) -> float:
     return sum(map(_process_ticks, pids)) / os.sysconf("SC_CLK_TCK")
 
 
-def _sample(testbed: Testbed, pids: list[int], switch_pid: int) -> _Sample:
+def _sample(testbed: Testbed, pids: list[list[int]], switch_pid: int) -> _Sample:
     now = time.monotonic()
     devices = (line.split() for line in Path(f"/proc/{switch_pid}/net/dev").read_text().splitlines())
     sent = sum(int(device[1]) for device in devices if device[0].startswith("port"))
     cores = {line.split()[0]: line.split() for line in Path("/proc/stat").read_text().splitlines()}
     own = [cores[f"cpu{core}"] for node in testbed.nodes for core in node.cores]
     idle_ticks = sum(int(ticks) for core in own for ticks in core[4:6])
-    return _Sample(now, sent, cpu_seconds(pids), idle_ticks / os.sysconf("SC_CLK_TCK"))
+    return _Sample(now, sent, list(map(cpu_seconds, pids)), idle_ticks / os.sysconf("SC_CLK_TCK"))
 
 
 def _fill(timeline: Timeline, samples: list[_Sample], testbed: Testbed) -> None:
@@ -100,17 +102,25 @@ def _fill(timeline: Timeline, samples: list[_Sample], testbed: Testbed) -> None:
     timeline.step_s = 1 if samples[-1].time_s - start.time_s > 8 else 0.25
     for before, after in itertools.pairwise(samples[:: round(timeline.step_s / SAMPLE_S)]):
         node_s = (after.time_s - before.time_s) * len(testbed.nodes)
-        core_s = node_s * len(testbed.nodes[0].cores)
         timeline.sent_mbit.append(round((after.sent_bytes - before.sent_bytes) * 8e-6 / node_s, 1))
-        timeline.own_percent.append(round(100 * (after.own_s - before.own_s) / core_s))
-        timeline.idle_percent.append(round(100 * (after.idle_s - before.idle_s) / core_s))
+        for row, is_slow in ((timeline.own_percent, False), (timeline.slow_percent, True)):
+            shares = [
+                (now_s - then_s) / (after.time_s - before.time_s) / node.core_share
+                for node, then_s, now_s in zip(testbed.nodes, before.own_s, after.own_s)
+                if (node.core_share < testbed.nodes[0].core_share) == is_slow
+            ]
+            row += [round(100 * statistics.mean(shares))] if shares else []
+    end = samples[-1]
+    core_s = (end.time_s - start.time_s) * sum(len(node.cores) for node in testbed.nodes)
+    known_s = sum(end.own_s) - sum(start.own_s) + end.idle_s - start.idle_s
+    timeline.others_percent = max(0, 100 - 100 * known_s / core_s) if core_s else 0
 
 
 @contextlib.contextmanager
 def record_timeline(testbed: Testbed) -> Iterator[Timeline]:
     """The timeline is filled in on leaving."""
     timeline = Timeline()
-    pids = [pid for node in testbed.nodes for pid in node.pids()]
+    pids = [node.pids() for node in testbed.nodes]
     stop = threading.Event()
     # /proc shows the switch's ports through any process beside them, far quicker than `ip` does.
     idler = testbed.client.wrap(["sh", "-c", "echo; read never"])

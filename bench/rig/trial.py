@@ -23,6 +23,7 @@ class Trial:
     mirrored_seconds: float | None = None  # from the same start
     report: dict[str, Any] | None = None  # the product's, at commit
     final_report: dict[str, Any] | None = None  # and after the mirror
+    explanation: str = ""  # what `job explain` prints
     commit_cpu_seconds: float | None = None  # of the nodes
     cpu_seconds: float | None = None  # likewise, to the end of the mirror
     disk_bytes: list[int] = field(default_factory=list)  # of each node, afterwards
