@@ -136,11 +136,9 @@ foreach(path ${folders} tests/simulation)
     add_executable(${folder}_test ${folder_tests})
     use_core(${folder}_test gtest_main gtest)
     add_dependencies(unit_tests ${folder}_test)
-    if(SANITIZE)  # several times slower, so the tests of a folder run side by side
-      gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
-    else()
-      add_test(NAME ${folder} COMMAND ${folder}_test)
-    endif()
+    # Each test is a process of its own, so that a folder's long ones run side by side.
+    gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+      PROPERTIES LABELS ${folder})
   endif()
 endforeach()
 target_link_libraries(simulation_test PRIVATE simulation)

@@ -4,11 +4,13 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from ordering import SECONDS
 
 from cases.admission import Admission, save_cores
-from cases.runner import is_stress, run_case
+from cases.runner import all_cases, is_stress, run_case
 
 CORES = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
+PARTS = sorted({name.partition("/")[0] for name in all_cases()})
 
 
 def room_for_cases():
@@ -21,6 +23,19 @@ def pytest_addoption(parser):
     parser.addoption("--control", action="store_true", help="leave each case's trigger out")
     parser.addoption("--variant", action="append", default=[], help="set this argument of the case's `show`")
     parser.addoption("--at-once", type=int, default=room_for_cases(), help="how many cases run side by side")
+    parser.addoption("--part", choices=PARTS, help="run only the cases in this folder")
+    parser.addoption("--within", type=int, help="leave out the cases that usually take more seconds")
+
+
+def pytest_collection_modifyitems(config, items):
+    part, most = config.getoption("--part"), config.getoption("--within")
+
+    def is_wanted(item):
+        is_quick = most is None or SECONDS.get(item.nodeid, 0) <= most
+        return is_quick and (part is None or f"::test_case[{part}/" in item.nodeid)
+
+    config.hook.pytest_deselected(items=[item for item in items if not is_wanted(item)])
+    items[:] = filter(is_wanted, items)
 
 
 @pytest.fixture(scope="session")

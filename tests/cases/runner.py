@@ -35,7 +35,7 @@ class Mark(NamedTuple):
 
 
 def all_cases():
-    """Each as AREA/CASE."""
+    """Each as PART/CASE."""
     paths = sorted(path for path in HERE.glob("*/[!_]*.py") if path.parent.name != "rig")
     return [f"{path.parent.name}/{path.stem.replace('_', '-')}" for path in paths]
 
