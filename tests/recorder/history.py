@@ -8,7 +8,9 @@ import zlib
 
 BEGAN = time.monotonic()
 LOCK, STOP, IDS = threading.Lock(), threading.Event(), itertools.count(1)
-HISTORY, BODIES, SEEN, JOBS = open("history.jsonl", "w"), open("bodies", "wb"), set(), []
+HISTORY, BODIES = open("history.jsonl", "w"), open("bodies", "wb")
+SEEN: set[str] = set()
+JOBS: list[str] = []
 
 
 def now():
