@@ -1,11 +1,11 @@
 // One node's CPU time in the exchange, as origin and as owner, in one thread and with no network.
 //
-//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole [avx2]
+//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole [avx2|avx512]
 //
 // FILE's lines are dealt to the origins, each of which packs its share as a run under FOLDER, untimed. Each
 // range then goes from the runs to a segment and a recovery file. A node serves as many slices as it pulls,
 // so 375 MB with 800 origins and one range is a tenth of a node's work when 800 nodes sort 3 TB. `avx2` keeps
-// the vector code to what most rented cores have.
+// the vector code to what most rented cores have, and `avx512` to what AMD's latest have.
 
 #include <fmt/format.h>
 #include <malloc.h>
@@ -151,10 +151,11 @@ void measure(const std::vector<SourceRuns>& sources, const std::deque<SliceTable
 int main(int count, char** words) {
   using namespace prefixsort;
   if (count != 6 && count != 7) {
-    fmt::print(stderr, "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole [avx2]\n");
+    fmt::print(stderr, "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole [avx2|avx512]\n");
     return 2;
   }
-  if (count == 7) cpu_level = std::min(cpu_level, CpuLevel::kAvx2);
+  if (count == 7)
+    cpu_level = std::min(cpu_level, words[6] == std::string("avx2") ? CpuLevel::kAvx2 : CpuLevel::kAvx512);
   const Path folder = words[4];
   std::vector<SourceRuns> sources;
   std::deque<SliceTable> tables;

@@ -7,12 +7,17 @@
 
 namespace prefixsort {
 
-enum class CpuLevel { kBase, kAvx2, kAvx512 };
+// The last is AVX-512 with quick gather instructions. Those are slower than plain loads on AMD's cores, and
+// on Intel's before Sapphire Rapids, whose microcode slows them against the Downfall attack.
+enum class CpuLevel { kBase, kAvx2, kAvx512, kQuickGathers };
 
 inline CpuLevel best_cpu_level() {
 #ifdef __x86_64__
   __builtin_cpu_init();
-  if (__builtin_cpu_supports("x86-64-v4")) return CpuLevel::kAvx512;
+  if (__builtin_cpu_supports("x86-64-v4")) {
+    const bool is_recent_intel = __builtin_cpu_is("intel") && __builtin_cpu_supports("avx512fp16");
+    return is_recent_intel ? CpuLevel::kQuickGathers : CpuLevel::kAvx512;
+  }
   if (__builtin_cpu_supports("x86-64-v3")) return CpuLevel::kAvx2;
 #endif
   return CpuLevel::kBase;
@@ -38,7 +43,7 @@ template <auto kLoop, typename... Arguments>
 template <auto kLoop, typename... Arguments>
 auto run_fastest(Arguments&&... arguments) {
 #ifdef __x86_64__
-  if (cpu_level == CpuLevel::kAvx512) return run_with_avx512<kLoop>(std::forward<Arguments>(arguments)...);
+  if (cpu_level >= CpuLevel::kAvx512) return run_with_avx512<kLoop>(std::forward<Arguments>(arguments)...);
   if (cpu_level == CpuLevel::kAvx2) return run_with_avx2<kLoop>(std::forward<Arguments>(arguments)...);
 #endif
   return kLoop(std::forward<Arguments>(arguments)...);

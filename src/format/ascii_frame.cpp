@@ -143,7 +143,7 @@ void look_up(const Codes& codes, const char* text, uint16_t* found) {
   auto* look_up_stretch = look_up;
 #ifdef __x86_64__
   if (cpu_level == CpuLevel::kAvx2) look_up_stretch = look_up_with_avx2;
-  if (cpu_level == CpuLevel::kAvx512) look_up_stretch = look_up_with_avx512;
+  if (cpu_level >= CpuLevel::kAvx512) look_up_stretch = look_up_with_avx512;
 #endif
   BitWriter writer(out);
   for (; text.size() >= kStretchBytes; text.remove_suffix(kStretchBytes)) {

@@ -160,7 +160,7 @@ TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
     const size_t number_bytes = damaging() % 3 * (damaging() % 500);
     const std::string numbers = noise(damaging, number_bytes + kPaddingBytes);
     std::string first;
-    for (const auto level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
+    for (const auto level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512, CpuLevel::kQuickGathers}) {
       cpu_level = std::min(level, best_cpu_level());
       std::string packed;
       text::pack_text(model, text, Padded({numbers.data(), number_bytes}), packed);
@@ -172,7 +172,7 @@ TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
     }
     // Both kinds of model, and blocks of several segments, must stand damage too.
     for (int tries = 0; tries < 12; ++tries) {
-      cpu_level = std::min(static_cast<CpuLevel>(tries % 3), best_cpu_level());
+      cpu_level = std::min(static_cast<CpuLevel>(tries % 4), best_cpu_level());
       std::array<std::string, 2> back;
       is_refused([&] { text::unpack_text(model, damage(first, damaging), text.size(), back[0], back[1]); });
     }
@@ -245,7 +245,8 @@ TEST(CodecTest, TheLightCodecLeavesRepeatsToZstdAndCanBeRepeated) {
 // Returns the packed size, having seen that every processor gives the same bytes.
 size_t expect_same_everywhere(std::string_view text, Codec codec) {
   std::set<std::string> results;
-  for (const CpuLevel level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
+  for (const CpuLevel level :
+       {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512, CpuLevel::kQuickGathers}) {
     cpu_level = std::min(level, best_cpu_level());
     std::string packed;
     pack(text, codec, packed);

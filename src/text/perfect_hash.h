@@ -21,17 +21,14 @@ class PerfectHash {
   }
   // Copies what a table has in the slots of kBatch keys at most. Their count is rounded up to whole vectors.
   template <typename Entry>
-  [[gnu::always_inline]] void look_up(const uint32_t* keys, size_t count, const Entry* table,
+  [[gnu::always_inline]] void look_up(Vectors cpu, const uint32_t* keys, size_t count, const Entry* table,
                                       Entry* found) const {
-    Batch<uint32_t> homes;
-    Batch<uint32_t> buckets;
-    for (size_t at = 0; at < count; at += kWidth) {
-      store(home_of(load(keys + at)), &homes[at]);
-      store(bucket_of(load(keys + at)), &buckets[at]);
-    }
-    const uint32_t* const moves = moves_.data();
-    one_by_one(count,
-               [&](size_t at) { found[at] = table[homes[at] ^ moves[computed<size_t>(buckets[at])]]; });
+    Batch<uint32_t> slots;
+    for (size_t at = 0; at < count; at += kWidth) store(bucket_of(load(keys + at)), &slots[at]);
+    cpu.fetch_each(moves_.data(), slots.data(), count, slots.data());
+    for (size_t at = 0; at < count; at += kWidth)
+      store(home_of(load(keys + at)) ^ load(&slots[at]), &slots[at]);
+    cpu.fetch_each(table, slots.data(), count, found);
   }
   size_t memory_bytes() const { return std::span(moves_).size_bytes(); }
 

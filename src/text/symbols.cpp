@@ -21,7 +21,7 @@ namespace prefixsort::text {
   Batch<Symbol> found;
   for (uint32_t first = 0; first < fields.count; first += kBatch) {
     const uint32_t count = std::min(fields.count - first, kBatch);
-    fetch_each(fields.text, fields.ends + first, count, separators.data());
+    cpu.fetch_each(fields.text, fields.ends + first, count, separators.data());
     for (size_t i = 0, at = first; i < count; i += kWidth, at += kWidth) {
       const Vector start = load(fields.starts + at);
       const Vector end = load(fields.ends + at);
@@ -37,7 +37,7 @@ namespace prefixsort::text {
       wordless = cpu.compress(mask_of((body_class < kFirstWordClass) & (body_class != kCopyClass)),
                               supply << 24 | (end - start) << 16 | start, wordless);
     }
-    lexicon.symbol_index.look_up(fields.hashes + first, count, lettered, found.data());
+    lexicon.symbol_index.look_up(cpu, fields.hashes + first, count, lettered, found.data());
     for (uint32_t i = 0, at = first; i < count; i += kWidth, at += kWidth) {
       const auto halves = load_as<VectorOf<uint32_t, 2 * kWidth>>(&found[i]);
       const Vector entry = halves.even;

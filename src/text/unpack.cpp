@@ -82,7 +82,8 @@ class TextBuilder {
     store(kRareLetter, bodies_ + count_);
     Batch<Meaning> found;
     for (uint32_t at = 0; at < count_; at += kWidth) {
-      if (at % kBatch == 0) fetch_each(meanings, bodies_ + at, std::min(count_ - at, kBatch), found.data());
+      if (at % kBatch == 0)
+        cpu_.fetch_each(meanings, bodies_ + at, std::min(count_ - at, kBatch), found.data());
       const Vector letter = load(bodies_ + at);
       if (tokens_ != nullptr) store(letter << FieldList::kLetterShift, tokens_ + at);
       const auto halves = load_as<VectorOf<uint32_t, 2 * kWidth>>(&found[at % kBatch]);
@@ -137,7 +138,7 @@ class TextBuilder {
         store(load(tokens_ + at) | (meaning >> 16 & 7) << FieldList::kSeparatorShift | body, tokens_ + at);
       }
       store(supply == Meaning::kWord ? low * sizeof(Word) : Vector(0), bodies_ + at);
-      ask_for(words, bodies_ + at);
+      if (cpu_.level != CpuLevel::kQuickGathers) ask_for(words, bodies_ + at);
       store(supply == Meaning::kWord     ? Vector(UINT32_MAX)
             : supply == Meaning::kCopied ? Vector(1U << kPlaceBits)
                                          : size,

@@ -52,6 +52,14 @@ void gather(const Element* base, Vector& at) {
   at = _mm512_mask_blend_epi32(0xff00, _mm512_mask_blend_epi32(0xf0f0, quarters[0], quarters[1]),
                                _mm512_mask_blend_epi32(0xf0f0, quarters[2], quarters[3]));
 }
+template <typename Element>
+void gather_at_once(const Element* base, Vector& at) {
+  at = _mm512_i32gather_epi32(at, base, sizeof(Element));
+}
+inline void gather_pairs(const void* base, const uint32_t* places, void* found) {
+  const __m256i at = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(places));
+  _mm512_storeu_si512(found, _mm512_i32gather_epi64(at, base, 8));
+}
 inline void compress(uint16_t mask, Vector& all) { all = _mm512_mask_compress_epi32(all, mask, all); }
 inline void expand(uint16_t mask, Vector& all) { all = _mm512_mask_expand_epi32(all, mask, all); }
 inline void near_bits(const char* base, Vector& at) {
@@ -141,18 +149,12 @@ inline Vector load_quarters(auto place_of) {
 }
 
 // Visits each place of the vectors that hold `count` numbers. From one list in memory to another, plain loads
-// are quicker than gathers.
+// are quicker than a gather that is made of them.
 inline void one_by_one(size_t count, auto visit) {
   for (size_t first = 0; first < count; first += kWidth) {
 #pragma unroll
     for (size_t i = 0; i < kWidth; ++i) visit(first + i);
   }
-}
-
-// Copies what starts at each of those elements.
-template <typename Found>
-inline void fetch_each(const auto* base, const uint32_t* places, size_t count, Found* found) {
-  one_by_one(count, [&](size_t at) { found[at] = load_as<Found>(base + computed<size_t>(places[at])); });
 }
 
 // Starts to bring sixteen elements into the cache.
@@ -195,10 +197,11 @@ inline void put_bits(Vector values, Vector bits, BitWriter& out) {
 }
 
 struct Vectors {
-  // Four bytes from each of those elements on. The gather instructions are slower than this on AMD cores.
+  // Four bytes from each of those elements on.
   template <typename Element>
   Vector gather(const Element* base, Vector at) const {
 #ifdef __x86_64__
+    if (level == CpuLevel::kQuickGathers) return avx512::gather_at_once(base, at), at;
     if (level == CpuLevel::kAvx512) return avx512::gather(base, at), at;
 #endif
     Vector found;
@@ -209,11 +212,31 @@ struct Vectors {
     return found;
   }
 
+  // Copies what starts at each of those elements. Their count is rounded up to whole vectors.
+  template <typename Element, typename Found>
+  void fetch_each(const Element* base, const uint32_t* places, size_t count, Found* found) const {
+#ifdef __x86_64__
+    if (level == CpuLevel::kQuickGathers) {
+      for (size_t at = 0; at < count; at += kWidth) {
+        if constexpr (sizeof(Found) == sizeof(uint32_t)) {
+          store(gather(base, load(places + at)), found + at);
+        } else {
+          static_assert(sizeof(Found) == 8 && sizeof(Element) == 8);
+          for (const size_t half : {at, at + (kWidth / 2)})
+            avx512::gather_pairs(base, places + half, found + half);
+        }
+      }
+      return;
+    }
+#endif
+    one_by_one(count, [&](size_t at) { found[at] = load_as<Found>(base + computed<size_t>(places[at])); });
+  }
+
   // Appends those numbers that the mask names, and returns the list's end. It writes all sixteen places.
   template <typename Element>
   Element* compress(uint16_t mask, Vector numbers, Element* out) const {
 #ifdef __x86_64__
-    if (level == CpuLevel::kAvx512) {
+    if (level >= CpuLevel::kAvx512) {
       avx512::compress(mask, numbers);
       store(numbers, out);
       return out + std::popcount(mask);
@@ -233,7 +256,7 @@ struct Vectors {
   template <bool kAreFew = false>
   uint32_t* list_places(const uint64_t* bits, size_t words, uint32_t* out, uint32_t start = 0) const {
 #ifdef __x86_64__
-    if (level == CpuLevel::kAvx512 && __builtin_cpu_supports("avx512vbmi2"))
+    if (level >= CpuLevel::kAvx512 && __builtin_cpu_supports("avx512vbmi2"))
       return list_with_vbmi2(bits, words, out, start);
     if (level != CpuLevel::kBase && !kAreFew) {
       VectorOf<uint32_t, 8> first = start;
@@ -255,7 +278,7 @@ struct Vectors {
   // The reverse of `compress`. Where the mask has no bit, the number is any.
   Vector expand(uint16_t mask, Vector numbers) const {
 #ifdef __x86_64__
-    if (level == CpuLevel::kAvx512) return avx512::expand(mask, numbers), numbers;
+    if (level >= CpuLevel::kAvx512) return avx512::expand(mask, numbers), numbers;
     if (level == CpuLevel::kAvx2) return avx2::expand(mask, numbers), numbers;
 #endif
     Vector spread;
@@ -271,7 +294,7 @@ struct Vectors {
     Vector at = ends + (in.bits_taken_of_next_byte() - bits);
     in.skip(ends[kWidth - 1]);
 #ifdef __x86_64__
-    if (level == CpuLevel::kAvx512) return avx512::near_bits(base, at), at;
+    if (level >= CpuLevel::kAvx512) return avx512::near_bits(base, at), at;
 #endif
     return gather(base, at / 8) >> at % 8;
   }
@@ -279,7 +302,7 @@ struct Vectors {
   // Copies 64 bytes at most, and changes no others. Both places must have 64.
   void copy_short(const char* from, size_t size, char* to) const {
 #ifdef __x86_64__
-    if (level == CpuLevel::kAvx512) return avx512::copy_short(from, size, to);
+    if (level >= CpuLevel::kAvx512) return avx512::copy_short(from, size, to);
 #endif
     using Bytes = VectorOf<int8_t, 32>;
     for (; size > 32; size -= 32, from += 32, to += 32) std::memmove(to, from, 32);
@@ -302,6 +325,8 @@ inline auto at_level(Arguments&&... arguments) {
 template <auto kLoop, typename... Arguments>
 auto run_on_vectors(Arguments&&... arguments) {
 #ifdef __x86_64__
+  if (cpu_level == CpuLevel::kQuickGathers)
+    return run_with_avx512<at_level<kLoop, CpuLevel::kQuickGathers, Arguments&...>>(arguments...);
   if (cpu_level == CpuLevel::kAvx512)
     return run_with_avx512<at_level<kLoop, CpuLevel::kAvx512, Arguments&...>>(arguments...);
   if (cpu_level == CpuLevel::kAvx2)

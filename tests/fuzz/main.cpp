@@ -43,7 +43,7 @@ extern "C" int LLVMFuzzerInitialize(int* /*count*/, char*** /*arguments*/) {
 }
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* bytes, size_t size) {
-  cpu_level = std::min(static_cast<CpuLevel>(size % 3), best_cpu_level());
+  cpu_level = std::min(static_cast<CpuLevel>(size % 4), best_cpu_level());
   if (size > 0) target.run({reinterpret_cast<const char*>(bytes), size});
   return 0;
 }

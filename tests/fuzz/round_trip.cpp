@@ -95,7 +95,7 @@ Target round_trip(const Keys& sample) {
   Target target{.run = [=](std::string_view input) {
     std::mt19937_64 random(checksum(input));
     const auto change_cpu = [&] {
-      cpu_level = std::min(static_cast<CpuLevel>(random() % 3), best_cpu_level());
+      cpu_level = std::min(static_cast<CpuLevel>(random() % 4), best_cpu_level());
     };
     const Keys keys = keys_from(input, random);
     const std::vector<Entry> entries = list_entries(keys);

@@ -45,7 +45,7 @@ TEST(PackedMerge, TakesOverFieldsThatAreCutAnywhere) {
   constexpr std::array<std::string_view, 5> kAlphabets = {"0123456789", "0123456789abcdef", "aZ09-_",
                                                           "%2F/?&=", "x\xff\1 y"};
   for (uint64_t seed = 0; seed < 9; ++seed) {
-    cpu_level = std::min(best_cpu_level(), static_cast<CpuLevel>(seed % 3));
+    cpu_level = std::min(best_cpu_level(), static_cast<CpuLevel>(seed % 4));
     std::mt19937_64 random(seed);
     Origins origins(2 + (seed / 3));
     for (const auto& [url, count] : keys) {
