@@ -138,7 +138,7 @@ def test_output(api, kind):
         ("page=0&pageSize=0", "pageSize"),
         ("page=0&showResumeKey=true", "not both"),
         ("resumeKey=org%2Cexample", "resumeKey"),
-        ("showResumeKey=true&sort=reverse", "order"),
+        ("resumeKey=00&sort=reverse", "order"),
         ("showDupeCount=true", "showDupeCount"),
         ("closest=2014&alt_url=http://example.org/", "after alt_url"),
         ("matchType=fuzzy", "fuzzy"),

@@ -251,3 +251,18 @@ def test_originals_that_were_only_just_forgotten_are_sought_together(ask):
     answer = ask("url=a.org/&resolveRevisits=true&filter==mime:text/html&fl=orig.offset", *lines)
     assert [offset for offset in answer if offset != b"-"] == [b"%d" % n for n in range(30_000 - 4100)]
     assert time.monotonic() - began < 60
+
+
+@pytest.mark.parametrize(
+    ("query", "years"),
+    [
+        ("closest=201602010000&sort=closest&limit=1", [2015]),
+        ("closest=201902010000&sort=closest&limit=25000", [2020, 2015, 2010]),
+        ("sort=reverse&limit=2", [2020, 2015]),
+    ],
+)
+def test_waybackpy_gets_other_orders_though_it_asks_for_a_resume_key(ask, query, years):
+    line = b"org,example)/ %d0101000000 http://example.org/ text/html 200 D"
+    stored = [line % year + b" - - 500 7 a.warc.gz" for year in (2010, 2015, 2020)]
+    answer = ask(f"gzip=false&url=example.org&showResumeKey=true&{query}", *stored)
+    assert answer == [line % year + b" 500" for year in years]

@@ -77,7 +77,7 @@ CdxQuery::CdxQuery(const Target& target, CdxVariant variant, size_t attempt, int
   take_collapses(target);
   take_output(target);
   for (const std::string& filter : repeated_option(target, "filter"))
-    filters_.emplace_back(filter, window_.shows_resume_key);
+    filters_.emplace_back(filter, is_waybacks_);
 }
 
 void CdxQuery::take_scope(const Target& target, size_t attempt) {
@@ -158,10 +158,12 @@ void CdxQuery::take_window(const Target& target) {
   if (window_.page_blocks == 0 || window_.page_blocks > kMostPageBlocks)
     fail(Fault::kUsage, "pageSize must be from 1 to {}", kMostPageBlocks);
   window_.shows_pages = target.flag("showNumPages");
-  window_.shows_resume_key = target.flag("showResumeKey");
+  is_waybacks_ = target.flag("showResumeKey");
+  // waybackpy asks for a key with every query, but only the table's order has one.
+  window_.shows_resume_key = is_waybacks_ && !is_sorted();
   const std::string resume_key = option(target, "resumeKey");
-  const bool resumes = window_.shows_resume_key || !resume_key.empty();
-  if (is_sorted() && (resumes || window_.from_end))
+  const bool resumes = is_waybacks_ || !resume_key.empty();
+  if (is_sorted() && (!resume_key.empty() || window_.from_end))
     fail(Fault::kUsage, "a resume key or a negative limit needs the table's order, not reverse or closest");
   if (resumes && window_.page) fail(Fault::kUsage, "give page or a resume key, not both");
   if (resume_key.empty()) return;
@@ -185,8 +187,8 @@ void CdxQuery::take_collapses(const Target& target) {
 void CdxQuery::take_output(const Target& target) {
   const std::string output = option(target, "output");
   std::string list = option(target, "fl");
-  // Only wayback has resume keys, and its clients take the columns by position.
-  has_seven_columns_ = list.empty() && output.empty() && window_.shows_resume_key;
+  // Wayback's clients take the columns by position.
+  has_seven_columns_ = list.empty() && output.empty() && is_waybacks_;
   if (has_seven_columns_) list = "urlkey,timestamp,original,mimetype,statuscode,digest,length";
   for (const std::string_view name : split(list, ',')) {
     if (fields_.size() == kMostItems) fail(Fault::kUsage, "fl may name {} fields", kMostItems);

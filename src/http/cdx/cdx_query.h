@@ -89,6 +89,7 @@ class CdxQuery {
   std::optional<int64_t> closest_ms_;
   Output output_ = Output::kStored;
   std::vector<std::string> fields_;  // empty for all
+  bool is_waybacks_ = false;         // only its clients ask for resume keys
   bool has_seven_columns_ = false;
   bool resolves_revisits_;
   bool gzip_;
