@@ -113,10 +113,12 @@ struct HttpConnection::State {
     return text.erase(0, std::exchange(early_bytes, 0));
   }
 
-  // Draws a reset from a client that has gone. HTTP/1.0 has no interim answer, so it gets a byte of the last.
+  // Draws a reset from a client that has gone, by one of the bytes that every answer starts with. An unasked
+  // `100 Continue` would break Node's fetch and nginx.
   void probe() {
-    if (request.version >= 11) return write(kContinue);
-    if (early_bytes < kResponseStart.size()) write(kResponseStart.substr(early_bytes++, 1));
+    if (early_bytes == kResponseStart.size())
+      throw HttpError(503, "the request has been put off too often; send it again");
+    write(kResponseStart.substr(early_bytes++, 1));
   }
 
   bool has_stopped_sending() const {
@@ -201,7 +203,7 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
   BodyCheck body(state.request);
   check_size(parser.content_length().value_or(0));
   if (state.request.field("expect") && state.request.version >= 11) {
-    state.write(kContinue);
+    state.write(kContinue.substr(std::exchange(state.early_bytes, 0)));
   }
   state.input.reserve(kBodyPieceBytes);  // Beast reads no more at a time than there is room for
   std::string piece(kBodyPieceBytes, '\0');

@@ -44,7 +44,7 @@ void ApiCall::permit(const std::string& table) const {
 }
 
 std::function<void()> ApiCall::watch_client() const {
-  // A look may send the client an interim answer, which a short wait is not worth.
+  // A look may send the client the first byte of its answer, which a short wait is not worth.
   constexpr int64_t kQuietMs = 2'000;
   return [this, end_ms = steady_ms() + kQuietMs] {
     if (steady_ms() > end_ms && connection.has_client_left()) throw ClientGone("it has hung up");

@@ -16,7 +16,7 @@ from cases.rig.s3 import start_s3
 
 
 def show(control, whole=False):
-    need(s3_fixture.MINIO, "MinIO: run scripts/setup-minio")
+    need(s3_fixture.MINIO, "MinIO: run scripts/setup-stores")
     option = "" if control else "--no-compat"
     Path("server").write_text(f'#!/bin/sh\nexec "{s3_fixture.MINIO}" {option} "$@"\n')
     os.chmod("server", 0o755)

@@ -16,7 +16,7 @@ from cases.rig.s3 import start_s3
 
 
 def show(control, may_refuse=False):
-    need(s3_fixture.MINIO, "MinIO: run scripts/setup-minio")
+    need(s3_fixture.MINIO, "MinIO: run scripts/setup-stores")
     Path("server").write_text(f'#!/bin/sh\nexec "{s3_fixture.MINIO}" --no-compat "$@"\n')
     os.chmod("server", 0o755)
     s3_fixture.MINIO = ROOT + "/server"
