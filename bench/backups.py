@@ -89,7 +89,7 @@ def measure_nights(product: Product, place: str, store: Path, nights: list[Path]
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--s3", action="store_true", help="use build/minio in place of a folder")
+    parser.add_argument("--s3", action="store_true", help="use build/stores in place of a folder")
     parser.add_argument("--merges", type=int, default=30, help="nights that add a hundredth each")
     own, sys.argv[1:] = parser.parse_known_args()
     options = parse_options()

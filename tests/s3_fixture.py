@@ -16,7 +16,7 @@ import pytest
 from cluster_fixture import REPOSITORY, wait_until
 from local_server import LocalServer
 
-MINIO = shutil.which("minio", path=f"{REPOSITORY}/build/minio/bin:{os.environ['PATH']}")
+MINIO = shutil.which("minio", path=f"{REPOSITORY}/build/stores/bin:{os.environ['PATH']}")
 ACCESS_KEY, SECRET_KEY = "tester", "not/a+secret"
 BUCKET = "crawl"
 
@@ -49,7 +49,7 @@ class Minio:
 
     def __init__(self, folder, tls=False):
         if not MINIO:
-            pytest.skip("needs MinIO: run scripts/setup-minio")
+            pytest.skip("needs MinIO: run scripts/setup-stores")
         self.folder = Path(folder)
         self.folder.mkdir(exist_ok=True)
         self.reservation = reserve_port()

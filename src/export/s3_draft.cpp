@@ -35,7 +35,8 @@ class S3Draft final : public SharedDraft {
   std::unique_ptr<Output> create(const std::string& name) const override {
     return create_upload_output(
         target_ + name, uploads_.scratch, 2 * uploads_.text_bytes,  // packing may grow keys
-        [url = note(name) + kUploadSuffix](const S3Upload& upload) {
+        [url = note(name) + kUploadSuffix, notes = note("")](S3Upload upload) {
+          if (upload.etags.empty()) upload.add_nothing(notes);
           put_object(url, fmt::format("{}\n{}\n", upload.id, fmt::join(upload.etags, "\n")));
         });
   }
@@ -71,7 +72,7 @@ class S3Draft final : public SharedDraft {
     withdraw_late_id(names.back());
     S3Upload marker = S3Upload::start(target_ + kSuccessFile);
     try {
-      marker.add_part(Spool(uploads_.scratch));
+      marker.add_nothing(note(""));
       if (!is_ours()) refuse_occupied(target_.text());
       complete_upload(noted_upload(names.front()), [&] { check_unless_there(names.front(), check); });
       // The last name may be an index of the others.

@@ -44,7 +44,7 @@ class UploadOutput final : public Output {
   }
 
   void finish() override {
-    if (spool_.bytes() > 0 || upload_.etags.empty()) add_part();
+    if (spool_.bytes() > 0) add_part();
     is_taken_ = true;
     take_(upload_);
   }
@@ -124,8 +124,11 @@ std::vector<S3Url> list_all(const S3Url& prefix) {
 std::unique_ptr<Output> create_object_output(const S3Url& url, const Path& scratch, uint64_t most_bytes) {
   constexpr uint64_t kMostPutBytes = 64 << 20;
   if (most_bytes <= kMostPutBytes) return std::make_unique<ObjectOutput>(url, scratch);
-  return create_upload_output(url, scratch, most_bytes,
-                              [](const S3Upload& upload) { complete_upload(upload); });
+  return create_upload_output(url, scratch, most_bytes, [](const S3Upload& upload) {
+    if (!upload.etags.empty()) return complete_upload(upload);
+    abandon(upload);
+    put_object(upload.url, "");
+  });
 }
 
 std::unique_ptr<Output> create_upload_output(const S3Url& url, const Path& scratch, uint64_t most_bytes,

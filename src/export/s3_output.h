@@ -8,7 +8,7 @@ namespace prefixsort {
 
 // The object appears when it is finished.
 std::unique_ptr<Output> create_object_output(const S3Url& url, const Path& scratch, uint64_t most_bytes = 0);
-// An upload in parts, which `take` gets when it is finished.
+// An upload in parts, which `take` gets when it is finished. It has none if nothing was written.
 std::unique_ptr<Output> create_upload_output(const S3Url& url, const Path& scratch, uint64_t most_bytes,
                                              std::function<void(const S3Upload&)> take);
 // Throws if the server has lost some of it, and then leaves none.

@@ -1,9 +1,20 @@
 #include "s3/answers.h"
 
 #include <boost/property_tree/xml_parser.hpp>
+#include <filesystem>
 #include <sstream>
 
 namespace prefixsort {
+namespace {
+
+bool is_new(const std::string& file) {
+  std::error_code error;
+  const auto written = std::filesystem::last_write_time(file, error);
+  return error ||
+         std::chrono::abs(std::chrono::file_clock::now() - written) < std::chrono::milliseconds(kPatienceMs);
+}
+
+}  // namespace
 
 Xml parse_xml(const std::string& text) {
   Xml document;
@@ -17,6 +28,10 @@ Xml parse_xml(const std::string& text) {
 }
 
 std::string text_of(const Xml& element, const char* path) { return element.get(path, ""); }
+
+std::string quoted_etag(const std::string& etag) {
+  return etag.empty() || etag.ends_with('"') ? etag : '"' + etag + '"';
+}
 
 bool is_busy(unsigned status) {
   return (status >= 500 && status != kNotImplemented) || status == 408 || status == 409 || status == 429;
@@ -41,7 +56,9 @@ bool is_busy(unsigned status) {
   // Whatever renews the file may be a little late, or write one value at a time.
   const bool blames_keys = code == "ExpiredToken" || code == "InvalidToken" || code == "InvalidTokenId" ||
                            code == "InvalidAccessKeyId" || code == "SignatureDoesNotMatch";
-  if (blames_keys && !settings.credentials_file.empty())
+  // Other servers have other codes for that: Garage's is AccessDenied.
+  if (!settings.credentials_file.empty() &&
+      (blames_keys || (status == 403 && is_new(settings.credentials_file))))
     throw Error(Fault::kUnreachable, fmt::format("{}; renew {}", reason, settings.credentials_file));
   if (code == "ExpiredToken")
     advice = "name a file in the nodes' AWS_SHARED_CREDENTIALS_FILE in place of their keys, and renew it";

@@ -29,6 +29,8 @@ inline std::atomic<bool> ever_answered = false;
 // Empty unless the text is XML.
 Xml parse_xml(const std::string& text);
 std::string text_of(const Xml& element, const char* path);
+// Some servers leave the quotes out.
+std::string quoted_etag(const std::string& etag);
 
 bool is_busy(unsigned status);
 // Throws kUnreachable if another try may succeed.

@@ -60,6 +60,9 @@ struct S3Upload {
   static S3Upload start(const S3Url& url);
   static std::vector<S3Upload> list(const S3Url& prefix);  // all that are open
   void add_part(const Spool& bytes);
+  // For an empty object. Garage refuses an empty part, and then an object under `notes` stands for the
+  // upload.
+  void add_nothing(const S3Url& notes);
   // These are false if the server has no such upload: it has been completed already, or has expired.
   bool is_open() const;
   // Also false if it has lost a part. `check` is called before each try, and may throw.

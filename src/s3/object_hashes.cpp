@@ -143,7 +143,7 @@ std::unique_ptr<S3Call> ObjectHashes::ask(const char* method, const HttpFields& 
     check_();
     auto call = std::make_unique<S3Call>(request);
     if (is_busy(call->status())) refuse(request, *call, {});
-    if (call->status() / 100 != 2 || call->header("etag") != object_.etag) call.reset();
+    if (call->status() / 100 != 2 || quoted_etag(call->header("etag")) != object_.etag) call.reset();
     return call;
   });
 }

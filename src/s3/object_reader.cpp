@@ -120,12 +120,19 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   S3Request request{"GET", object_.url, {}, {{"if-match", object_.etag}, {"range", "bytes=" + range}}};
   request.accepts_gzip = accepts_gzip_;
   // A cache would give its damaged copy again. Under another URL it has none of that. AWS's own SDKs add this
-  // parameter, so servers ignore it.
+  // parameter, so most servers ignore it.
   if (is_reading_again_) request.query["x-id"] = "GetObject";
   auto call = std::make_unique<S3Call>(request);
+  if (is_reading_again_ && call->status() >= 400 && !is_busy(call->status())) {
+    request.query.clear();
+    request.headers["cache-control"] = "no-cache";
+    call = std::make_unique<S3Call>(request);
+  }
+  // Some servers send just the range, but with status 200.
+  const auto is_whole = [&] { return call->status() == 200 && call->header("content-range").empty(); };
   // An answer in chunks does not tell its length, which must be known before any of it is used.
   std::string length = call->header("content-length");
-  if (call->status() == 200 && length.empty() && offset == 0) {
+  if (is_whole() && length.empty() && offset == 0) {
     length = std::to_string(count_bytes(*call, object_.bytes));
     call = std::make_unique<S3Call>(request);
   }
@@ -133,8 +140,8 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   const bool succeeded = status / 100 == 2;
   // Some servers unpack an object with Content-Encoding: gzip unless the request accepts that. Others would
   // then pack their answers, so it is asked for only when needed.
-  const std::string etag = call->header("etag");
-  if (status == 200 &&
+  const std::string etag = quoted_etag(call->header("etag"));
+  if (is_whole() &&
       (etag == "W/" + object_.etag || (etag == object_.etag && length != std::to_string(object_.bytes)))) {
     if (!std::exchange(accepts_gzip_, true)) throw Error(Fault::kUnreachable, "the server has unpacked it");
     fail(Fault::kBadInput, "the server does not send {} as it is stored; store it without a Content-Encoding",
@@ -146,8 +153,8 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
     fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete",
          object_.url.text());
   if (!succeeded) refuse(request, *call, parse_xml(call->read_all()));
-  if (status == 200 ? offset != 0
-                    : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
+  if (is_whole() ? offset != 0
+                 : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
     refuse_answer(object_.url);
   has_md5_etag_ = has_md5_etag(object_, *call);
   call_ = std::move(call);

@@ -36,7 +36,19 @@ std::string hmac(std::string_view key, std::string_view text) {
   return digest;
 }
 
-std::string escape(std::string_view text, bool keep_slashes) {
+std::string path_of(const S3Request& request, const S3Endpoint& endpoint) {
+  return endpoint.path + "/" + uri_encode(request.url.key, true);
+}
+
+std::string query_of(const S3Request& request) {
+  std::vector<std::string> pairs;
+  for (const auto& [name, value] : request.query) pairs.push_back(name + "=" + uri_encode(value, false));
+  return fmt::format("{}", fmt::join(pairs, "&"));
+}
+
+}  // namespace
+
+std::string uri_encode(std::string_view text, bool keep_slashes) {
   constexpr std::string_view kPlain = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
   std::string escaped;
   for (const char byte : text) {
@@ -45,18 +57,6 @@ std::string escape(std::string_view text, bool keep_slashes) {
   }
   return escaped;
 }
-
-std::string path_of(const S3Request& request, const S3Endpoint& endpoint) {
-  return endpoint.path + "/" + escape(request.url.key, true);
-}
-
-std::string query_of(const S3Request& request) {
-  std::vector<std::string> pairs;
-  for (const auto& [name, value] : request.query) pairs.push_back(name + "=" + escape(value, false));
-  return fmt::format("{}", fmt::join(pairs, "&"));
-}
-
-}  // namespace
 
 StreamHash::StreamHash(const char* name) : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
   require(context_ && EVP_DigestInit(context_.get(), EVP_get_digestbyname(name)) == 1);

@@ -26,6 +26,7 @@ class StreamHash {
   std::shared_ptr<evp_md_ctx_st> context_;
 };
 std::string to_hex(std::string_view bytes);
+std::string uri_encode(std::string_view text, bool keep_slashes);
 
 struct S3Request {
   std::string method;

@@ -32,9 +32,9 @@ class Bucket:
 
     def __init__(self, folder: Path) -> None:
         folder.mkdir()
-        path = f"{Path(__file__).resolve().parents[2]}/build/minio/bin:{os.environ['PATH']}"
+        path = f"{Path(__file__).resolve().parents[2]}/build/stores/bin:{os.environ['PATH']}"
         if not (minio := shutil.which("minio", path=path)):
-            raise FileNotFoundError("this case needs MinIO: run scripts/setup-minio")
+            raise FileNotFoundError("this case needs MinIO: run scripts/setup-stores")
         settings = {"MINIO_ROOT_USER": USER, "MINIO_ROOT_PASSWORD": PASSWORD, "HOME": str(folder)}
         settings |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "PATH": path}
         with (folder / "minio.log").open("w") as log:

@@ -42,11 +42,13 @@ uint64_t walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVis
   };
   if (is_top && steps.size() > 1 && steps[0] != "**") {
     constexpr uint64_t kMostWasted = 2000;
+    // Deleted objects of a versioned bucket fill pages, but are not shown.
+    constexpr size_t kLeastPerPage = 100;
     uint64_t listed = 0;
     bool is_whole = false;
     list_objects(folder + stem, {}, [&](const S3Page& page) {
       take(page);
-      listed += page.objects.size();
+      listed += std::max(page.objects.size(), kLeastPerPage);
       is_whole = page.is_last;
       return listed < (2 * matches) + kMostWasted;
     });
