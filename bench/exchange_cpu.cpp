@@ -107,7 +107,9 @@ void measure(const std::vector<SourceRuns>& sources, const std::deque<SliceTable
     TimedChannel::seconds = 0;
     TimedChannel channel(sources, budget, slices);
     const double start_s = cpu_seconds();
-    RangePull pull(channel, budget, plan.packing, sources.size());
+    KeptSlices kept(budget);
+    channel.gather(kept);
+    RangePull pull(channel, kept, budget, plan.packing);
     pull.settle_order(bounds);
     const double settled_s = cpu_seconds() - TimedChannel::seconds;
     RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0}, plan.packing.model);

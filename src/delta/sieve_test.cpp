@@ -24,7 +24,7 @@ class SiftedChannel : public SliceChannel {
   void start(size_t /*position*/, pb::SliceRequest request, Counter /*counter*/) override {
     request_ = request;
   }
-  Answer next() override { return {0, slice_.answer(request_)}; }
+  Answer next() override { return {0, slice_.answer(std::exchange(request_, {}))}; }
 
  private:
   OriginSlice slice_;

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <map>
+#include <numeric>
 #include <random>
 
 #include "exchange/origin/origin_slice.h"
-#include "exchange/owner/slice_channel.h"
+#include "exchange/owner/kept_slices.h"
 
 namespace prefixsort {
 
@@ -57,7 +58,17 @@ class TestChannel : public SliceChannel {
     constexpr uint64_t kEnvelopeBytes = 76;  // two frames, two TLS records and the session's number
     const uint64_t bytes = call.request.ByteSizeLong() + reply.ByteSizeLong();
     call.wire_bytes = bytes + kEnvelopeBytes + (fresh ? kOpeningBytes : 0) + (bytes / (16 << 10) * 22);
+    if (reply.more()) start(call.position, {}, call.counter);
     return {call.position, std::move(reply)};
+  }
+
+  // Takes the first replies, as a node's gatherer does. Each source's id is its position.
+  void gather(KeptSlices& kept) {
+    Ids ids(sources_.size());
+    std::iota(ids.begin(), ids.end(), 0);
+    kept.set_sources(ids);
+    for (const size_t position : ids) kept.ask(*this, position);
+    while (!kept.is_complete()) kept.add(next(), random_() % 2 == 0);
   }
 
   bool all_finished() const {

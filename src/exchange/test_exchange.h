@@ -172,7 +172,9 @@ class TestExchange {
 
   // `settled` is called once the order is final.
   Pulled pull(TestChannel& channel, const Ids& covers = {}, const std::function<void()>& settled = [] {}) {
-    RangePull range(channel, budget, options.packing, sources.size());
+    KeptSlices kept(budget);
+    channel.gather(kept);
+    RangePull range(channel, kept, budget, options.packing);
     range.settle_order(options.bounds);
     settled();
     return merge(range, covers);

@@ -69,17 +69,20 @@ TEST(WholeKeys, AnAttemptAsksForNoSliceThatAStoppedOneHasKept) {
     first.change_reply = [left = Random(seed)() % unbroken.calls.size()](auto&&...) mutable {
       if (left-- == 0) fail(Fault::kCancelled, "stopped");
     };
-    RangePull stopped(first, exchange.budget, exchange.options.packing, origins.size());
-    EXPECT_THROW((stopped.settle_order(exchange.options.bounds), exchange.merge(stopped)), Error);
     KeptSlices kept(exchange.budget);
-    for (size_t at = 0; const SpillBuffer& reply : stopped.whole_replies()) kept.add(at++, reply);
-
-    TestChannel second = exchange.channel();
-    RangePull range(second, exchange.budget, exchange.options.packing, origins.size());
+    try {
+      first.gather(kept);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): unless it stops in a later step
+    }
+    kept.keep_only_whole();
     std::set<size_t> taken;
     for (size_t at = 0; at < origins.size(); ++at) {
-      if (kept.get(at, range.whole_replies()[at]) > 0) taken.insert(at);
+      if (kept.has(at)) taken.insert(at);
     }
+
+    TestChannel second = exchange.channel();
+    second.gather(kept);
+    RangePull range(second, kept, exchange.budget, exchange.options.packing);
     range.settle_order(exchange.options.bounds);
     const auto pulled = exchange.merge(range);
     expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));

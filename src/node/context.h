@@ -9,7 +9,6 @@
 #include "delta/hash_keeper.h"
 #include "delta/removals.h"
 #include "exchange/origin/packed_run.h"
-#include "exchange/owner/kept_slices.h"
 #include "exchange/owner/puller.h"
 #include "exchange/owner/segment_writer.h"
 #include "input/listing/file_history.h"
@@ -93,7 +92,6 @@ struct NodeContext {
                           [this](const Path& path) { return create_cold(path); }}};
   PerJob<HeldRemovals> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
-  PerJob<std::map<std::pair<uint64_t, uint32_t>, std::unique_ptr<KeptSlices>>> kept_slices;  // by plan, range
   PerJob<HeldInput> input_files;
   PerJob<std::map<uint64_t, std::shared_ptr<SliceTable>>> slice_tables;  // by source
 

@@ -139,7 +139,7 @@ void Node::end_job(uint64_t job, bool committed) {
   context_.plans.forget(job);
   context_.removals.forget(job);
   context_.unclosed_sessions.forget(job);
-  context_.kept_slices.forget(job);
+  gatherer_.forget(job);
   context_.lists.forget(job);
   context_.input_files.forget(job);
   context_.slice_tables.forget(job);
@@ -158,7 +158,7 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   context_.kept_hashes.forget_all_but(open_jobs);
   context_.removals.forget_all_but(open_jobs);
   context_.unclosed_sessions.forget_all_but(open_jobs);
-  context_.kept_slices.forget_all_but(open_jobs);
+  gatherer_.forget_all_but(open_jobs);
   context_.lists.forget_all_but(open_jobs);
   context_.input_files.forget_all_but(open_jobs);
   context_.slice_tables.forget_all_but(open_jobs);

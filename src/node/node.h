@@ -5,6 +5,7 @@
 #include "node/config_sync.h"
 #include "node/membership.h"
 #include "node/origin/slice_server.h"
+#include "node/owner/gatherer.h"
 #include "node/serving/exporter.h"
 #include "node/serving/lookup_service.h"
 #include "node/token_gate.h"
@@ -89,6 +90,7 @@ class Node {
   // loans into the same order, and asserts it.
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
   Workers ranges_{context_.limits.ranges_at_once, kJobNiceness + 10};
+  Gatherer gatherer_{context_, ranges_};
   Workers restoring_{export_slots(*context_.cluster.get()) + 1, kJobNiceness + 10};  // its mount may hang
   Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
   Workers repairs_{context_.limits.ranges_at_once, kJobNiceness};  // may take hours, which no commit can wait

@@ -48,6 +48,7 @@ class Task {
   uint64_t job_;
   uint64_t id_;
   bool is_sort_ = false;
+  bool follows_sources_ = false;
   std::atomic<bool> cancelled_ = false;
   mutable std::atomic<bool> is_answered_ = false;
   mutable std::mutex mutex_;

@@ -1,6 +1,7 @@
 #include "exchange/owner/attempt_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "exchange/slice_budget.h"
 
@@ -14,10 +15,26 @@ pb::Funds AttemptBudget::unlimited() {
 
 AttemptBudget::AttemptBudget(const pb::Funds& funds, uint64_t slices)
     : funds_(funds),
-      allowance_bytes_(funds.allowance_bytes() + (funds.prepaid() ? 0 : slices * kRoundsCostBytes)),
-      granted_bytes_(funds.allowance_bytes() % kNoLimitBytes) {}
+      allowance_bytes_(funds.allowance_bytes()),
+      granted_bytes_(funds.allowance_bytes() % kNoLimitBytes) {
+  set_slices(slices);
+}
+
+void AttemptBudget::set_slices(uint64_t slices) {
+  if (prepaid() || slices <= most_slices_) return;
+  allowance_bytes_ += (slices - std::exchange(most_slices_, slices)) * kRoundsCostBytes;
+}
+
+void AttemptBudget::drop(uint64_t seen_bytes, uint64_t unpaid_bytes) {
+  spending_.set_dropped_bytes(spending_.dropped_bytes() + seen_bytes);
+  owed_bytes_ += unpaid_bytes;
+}
 
 std::optional<AttemptBudget::Ticket> AttemptBudget::draw(const Need& need) {
+  if (need.replaces) {
+    if (owed_bytes_ > allowance_bytes_) return std::nullopt;
+    allowance_bytes_ -= std::exchange(owed_bytes_, 0);
+  }
   if (need.fee_bytes > allowance_bytes_) return std::nullopt;
   const uint64_t left_bytes = allowance_bytes_ - need.fee_bytes;
   Ticket ticket{need.counter, need.most_reply_bytes, 0, need.relayed ? 2U : 1U};
@@ -50,7 +67,10 @@ void AttemptBudget::settle(const Ticket& ticket, uint64_t seen_bytes, uint64_t u
   spending_.set_certain_bytes(certain_bytes_ += seen_bytes);
 }
 
-uint64_t AttemptBudget::wanted_bytes() const { return std::max<uint64_t>(16 << 10, certain_bytes_ / 2); }
+uint64_t AttemptBudget::wanted_bytes() const {
+  constexpr uint64_t kLeastBytes = 16 << 10;
+  return owed_bytes_ > allowance_bytes_ ? owed_bytes_ + kLeastBytes : std::max(kLeastBytes, certain_bytes_ / 2);
+}
 
 void AttemptBudget::add(uint64_t bytes) {
   allowance_bytes_ += bytes;

@@ -24,6 +24,7 @@ class AttemptBudget {
     uint64_t likely_reply_bytes = UINT64_MAX;  // no more is paid for, so that many calls can be open
     uint64_t fee_bytes = 0;                    // from the allowance in any case, and never given back
     bool relayed = false;                      // both hops are paid from the allowance
+    bool replaces = false;                     // its source may have the keys of one that was dropped
   };
   struct Ticket {
     Counter counter = Counter::kSort;
@@ -37,6 +38,11 @@ class AttemptBudget {
   AttemptBudget(const pb::Funds& funds, uint64_t slices);
   // For work that sends nothing for sorting.
   static pb::Funds unlimited();
+
+  void set_slices(uint64_t slices);
+  // A source has been taken away. Its keys pay only once, so the allowance must make good the `unpaid_bytes`
+  // that they were to pay for, before another source sends them.
+  void drop(uint64_t seen_bytes, uint64_t unpaid_bytes);
 
   // Nothing if there is too little, at least until other tickets are settled.
   std::optional<Ticket> draw(const Need& need);
@@ -60,6 +66,8 @@ class AttemptBudget {
  private:
   const pb::Funds funds_;
   uint64_t allowance_bytes_;
+  uint64_t most_slices_ = 0;
+  uint64_t owed_bytes_ = 0;
   pb::Spending spending_;
   uint64_t seen_copy_bytes_ = 0;
   uint64_t taken_over_bytes_ = 0;

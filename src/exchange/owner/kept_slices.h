@@ -2,40 +2,54 @@
 
 #include <map>
 
-#include "base/spill_buffer.h"
+#include "exchange/owner/slice_channel.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 
-// The whole slices that an attempt had received when it was stopped, because one of its origins was lost. The
-// range's next attempt asks only for the others. They are on disk, since that may never come.
+// What the origins of one range have answered to HEADS, still packed: whole keys, or else first heads. It is
+// kept until all have answered and the range has a core, which may take most of a job.
 class KeptSlices {
  public:
-  explicit KeptSlices(const SpillBudget& like)
-      : no_memory_{.free_bytes = 0, .chunk_bytes = like.chunk_bytes, .folder = like.folder} {}
+  struct Slice {
+    explicit Slice(Scratch& scratch) : packets(scratch) {}
+    SpillBuffer packets;
+    uint64_t bytes = 0;
+    bool whole = false;
+    bool complete = false;
+  };
 
-  void add(uint64_t source, const SpillBuffer& reply) {
-    copy(reply, replies_.try_emplace(source, scratch_).first->second);
-  }
-  // Returns the bytes of its packets, or 0 if it has none.
-  uint64_t get(uint64_t source, SpillBuffer& reply) const {
-    return replies_.contains(source) ? copy(replies_.at(source), reply) : 0;
-  }
+  explicit KeptSlices(SpillBudget& budget);
+  KeptSlices(KeptSlices&&) = delete;  // its slices point to its files
+
+  // In the order of the channel's positions. The slices of any other sources are dropped.
+  void set_sources(Ids sources);
+  const Ids& sources() const { return sources_; }
+  // Does nothing if the slice has been asked for.
+  void ask(SliceChannel& channel, size_t position);
+  // A range that is `far_ahead` of the merges leaves half of the budget's memory to those before it.
+  void add(const SliceChannel::Answer& answer, bool far_ahead = false);
+  // Drops the slices that need their sessions, so that another attempt can go on from the rest.
+  void keep_only_whole();
+
+  size_t asked_slices() const { return slices_.size(); }
+  size_t complete_slices() const { return complete_slices_; }
+  bool is_complete() const { return complete_slices_ == sources_.size(); }
+  bool are_all_whole() const;
+  uint64_t bytes() const { return bytes_; }
+  bool has(size_t position) const { return slices_.contains(sources_[position]); }
+  Slice& at(size_t position) { return slices_.at(sources_[position]); }
 
  private:
-  static uint64_t copy(const SpillBuffer& from, SpillBuffer& to) {
-    uint64_t bytes = 0;
-    for (SpillBuffer::Reader packets(from); packets.more();) {
-      const std::string_view packet = packets.fields().sized();
-      to.add_text(packet);
-      bytes += packet.size();
-    }
-    to.seal();
-    return bytes;
-  }
+  void drop_if(const std::function<bool(uint64_t source, const Slice&)>& is_dropped);
 
   SpillBudget no_memory_;
-  Scratch scratch_{no_memory_};
-  std::map<uint64_t, SpillBuffer> replies_;
+  Scratch in_memory_;  // while the budget lasts
+  Scratch on_disk_{no_memory_};
+  Ids sources_;
+  std::map<uint64_t, Slice> slices_;  // by source, once asked for
+  size_t complete_slices_ = 0;
+  uint64_t bytes_ = 0;
 };
 
 }  // namespace prefixsort

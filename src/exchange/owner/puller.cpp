@@ -64,20 +64,30 @@ uint64_t Puller::place_of(NodeId origin) const {
   return (checksum({}, (uint64_t{self_} << 32) | origin) << 32) | origin;
 }
 
-void Puller::ask(Pull& pull, size_t position, NodeId origin, int kind) {
+void Puller::ask(Pull& pull, uint64_t source, NodeId origin, int kind) {
   const int64_t now_ms = steady_ms();
   origins_.resize(std::max<size_t>(origins_.size(), origin + 1));
-  pull.queue_[{place_of(origin), position}] = kind;
-  if (origin == self_ && origins_[origin].due_ms <= now_ms) start(pull, position, origin, now_ms);
+  pull.queue_[{place_of(origin), source}] = kind;
+  if (origin == self_ && origins_[origin].due_ms <= now_ms) start(pull, source, origin, now_ms);
+}
+
+void Puller::settle_as_lost(const Pull& pull, std::optional<uint64_t> source) {
+  for (Call& call : calls_) {
+    for (Call::Part& part : call.parts) {
+      if (part.pull == &pull && part.source == source.value_or(part.source))
+        std::exchange(part.pull, nullptr)->settle(part.source, {.lost = true});
+    }
+  }
 }
 
 void Puller::leave(Pull& pull) {
-  for (Call& call : calls_) {
-    for (Call::Part& part : call.parts) {
-      if (part.pull == &pull) std::exchange(part.pull, nullptr)->settle(part.position, {.lost = true});
-    }
-  }
+  settle_as_lost(pull, std::nullopt);
   pulls_.remove(&pull);
+}
+
+void Puller::withdraw(Pull& pull, uint64_t source, NodeId origin) {
+  settle_as_lost(pull, source);
+  pull.queue_.erase({place_of(origin), source});
 }
 
 bool Puller::has_room() const { return prompt_calls_ < most_calls_ && expected_bytes_ < window_.bytes(); }
@@ -99,8 +109,8 @@ void Puller::mark_late(int64_t now_ms) {
     if (!std::exchange(call.late, true)) ++origin.late_calls;
     origin.detoured = network_.relay_for(call.origin) != kNoNode;
     for (Call::Part& part : call.parts) {
-      if (origin.detoured && part.pull != nullptr && part.pull->gives_up(part.position))
-        std::exchange(part.pull, nullptr)->settle(part.position, {.lost = true});
+      if (origin.detoured && part.pull != nullptr && part.pull->gives_up(part.source))
+        std::exchange(part.pull, nullptr)->settle(part.source, {.lost = true});
     }
   }
 }
@@ -130,19 +140,19 @@ bool Puller::start_next(int64_t now_ms) {
   return false;
 }
 
-bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) {
+bool Puller::start(Pull& first, uint64_t source, NodeId origin, int64_t now_ms) {
   Origin& state = origins_[origin];
   const bool local = origin == self_;
   Call call{.origin = origin, .relay = network_.relay_for(origin), .started_ms = now_ms, .prompt = !local};
   const bool relayed = call.relay != kNoNode;
   if (!relayed || state.relayed_since_ms == 0) state.relayed_since_ms = relayed ? now_ms : 0;
-  if (!relayed && state.is_late_for(first.queue_.at({place_of(origin), position}))) return false;
+  if (!relayed && state.is_late_for(first.queue_.at({place_of(origin), source}))) return false;
 
   pb::Request request;
   pb::SliceCall& slices = *request.mutable_slices();
-  const Charge charge = first.charge_of(position);
+  const Charge charge = first.charge_of(source);
   const size_t most_bytes = std::min(window_.piece_bytes(), smooth_bytes());
-  const auto add = [&](Pull& pull, size_t at) {
+  const auto add = [&](Pull& pull, uint64_t at) {
     const auto queued = pull.queue_.find({place_of(origin), at});
     const int kind = queued->second;
     const double expected_bytes = std::min(window_.expected_bytes(kind), static_cast<double>(most_bytes));
@@ -158,7 +168,7 @@ bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) 
     call.expected_bytes += expected_bytes;
     pull.queue_.erase(queued);
   };
-  add(first, position);
+  add(first, source);
   if (call.parts.empty()) return false;
   for (Pull* pull : pulls_) {
     const auto next = pull->queue_.lower_bound({place_of(origin), 0});
@@ -215,7 +225,7 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
     } else if (result.reply != nullptr && timed && !result.reply->again()) {
       window_.note_reply(part.kind, reply_bytes + result.reply->bytes_left());
     }
-    if (part.pull != nullptr) part.pull->settle(part.position, result);
+    if (part.pull != nullptr) part.pull->settle(part.source, result);
   }
   origin.failures = failed ? origin.failures + 1 : 0;
   origin.due_ms = origin.failures > 1 ? now_ms + jittered(int64_t{25} << std::min(origin.failures, 6U)) : 0;

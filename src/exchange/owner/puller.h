@@ -42,22 +42,22 @@ class Puller {
     uint64_t wire_bytes = 0;
   };
 
-  // One attempt's requests, at most one for each position at a time. The puller's mutex is held in all of
+  // One attempt's requests, at most one for each source at a time. The puller's mutex is held in all of
   // these.
   class Pull {
    public:
     virtual ~Pull() = default;
     virtual bool has_room() const = 0;  // for more replies
-    virtual Charge charge_of(size_t position) const = 0;
+    virtual Charge charge_of(uint64_t source) const = 0;
     // Pays for the request and adds it to the call, unless it must wait.
-    virtual bool pay(size_t position, const Way& way, pb::SliceCall& call) = 0;
-    virtual void settle(size_t position, const Result& result) = 0;
+    virtual bool pay(uint64_t source, const Way& way, pb::SliceCall& call) = 0;
+    virtual void settle(uint64_t source, const Result& result) = 0;
     // The request's link is dead, but another way is open. Whether to settle it as lost.
-    virtual bool gives_up(size_t position) = 0;
+    virtual bool gives_up(uint64_t source) = 0;
 
    private:
     friend class Puller;
-    std::map<std::pair<uint64_t, size_t>, int> queue_;  // the kinds, by the origin's place and the position
+    std::map<std::pair<uint64_t, uint64_t>, int> queue_;  // the kinds, by the origin's place and the source
     int64_t held_until_ms_ = 0;                         // before that, its requests go only with others
   };
 
@@ -94,10 +94,12 @@ class Puller {
     expected_.erase(update);
   }
   void leave(Pull& pull);                                          // its open requests are settled as lost
-  void ask(Pull& pull, size_t position, NodeId origin, int kind);  // the kind is as for WindowSize
+  void withdraw(Pull& pull, uint64_t source, NodeId origin);  // likewise, for one request
+  void ask(Pull& pull, uint64_t source, NodeId origin, int kind);  // the kind is as for WindowSize
   // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
   void pump();
   bool has_room() const;
+  bool is_late(NodeId origin) const { return origin < origins_.size() && origins_[origin].late_calls > 0; }
   // As WindowSize's. But among many nodes calls are dearer than gaps, and their credit is larger.
   size_t smooth_bytes() const { return std::max(window_.smooth_bytes(), credit_bytes_); }
   static bool is_held(const Pull& pull, int64_t now_ms) { return now_ms < pull.held_until_ms_; }
@@ -119,7 +121,7 @@ class Puller {
   struct Call {
     struct Part {
       Pull* pull;  // null once it is settled
-      size_t position;
+      uint64_t source;
       int kind;
       size_t request_bytes;
     };
@@ -136,11 +138,12 @@ class Puller {
   using Calls = std::list<Call>;
 
   uint64_t place_of(NodeId origin) const;  // ends in the origin
+  void settle_as_lost(const Pull& pull, std::optional<uint64_t> source);
   void renew_holds();
   void mark_late(int64_t now_ms);
   void free_room(Call& call);
   bool start_next(int64_t now_ms);
-  bool start(Pull& first, size_t position, NodeId origin, int64_t now_ms);
+  bool start(Pull& first, uint64_t source, NodeId origin, int64_t now_ms);
   void finish(Calls::iterator call, const Reply& reply);
 
   Network& network_;

@@ -7,31 +7,29 @@
 
 namespace prefixsort {
 
-RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
+RangePull::RangePull(SliceChannel& channel, KeptSlices& kept, SpillBudget& budget, Packing packing,
                      std::function<MemoryLoan()> borrow)
     : channel_(channel),
+      kept_(kept),
       scratch_(budget, Scratch::Habit::kFrugal),
       borrow_(std::move(borrow)),
       packing_(std::move(packing)),
-      positions_(sources) {
-  for (size_t position = 0; position < sources; ++position) {
-    slices_.emplace_back(scratch_, true);
-    replies_.emplace_back(scratch_);
-  }
+      positions_(kept.sources().size()) {
+  invariant(kept.is_complete(), "all origins have answered before a range is merged");
   std::iota(positions_.begin(), positions_.end(), 0);
 }
 
 void RangePull::settle_order(const Bounds& bounds) {
-  SliceStep heads{.step = pb::SliceRequest::HEADS, .positions = positions_};
-  heads.take = [&](size_t at, const SpillBuffer& reply) {
-    slices_[at].take_heads({reply, packing_.model.get()}, bounds.from);
-  };
-  heads.take_whole = [&](size_t at, SpillBuffer& reply) {
-    replies_[at] = std::move(reply);
-    ++whole_slices_;
-  };
-  whole_slices_ = std::erase_if(heads.positions, [&](size_t at) { return !replies_[at].empty(); });
-  run_step(channel_, scratch_, heads);
+  channel_.begin_merging();
+  for (const size_t at : positions_) {
+    KeptSlices::Slice& first = kept_.at(at);
+    OwnerSlice& slice = slices_.emplace_back(scratch_, true);
+    SpillBuffer& reply = replies_.emplace_back(std::move(first.packets));
+    whole_slices_ += first.whole ? 1 : 0;
+    if (first.whole) continue;
+    slice.take_heads({reply, packing_.model.get()}, bounds.from);
+    reply.clear();
+  }
   lower_bound_ = bounds.from;
   if (whole_slices_ == slices_.size() && can_merge_blocks()) return;
   for (size_t at = 0; !replies_.empty(); replies_.pop_front(), ++at) {

@@ -4,9 +4,9 @@
 #include <functional>
 #include <vector>
 
+#include "exchange/owner/kept_slices.h"
 #include "exchange/owner/owner_slice.h"
 #include "exchange/owner/segment_writer.h"
-#include "exchange/owner/slice_channel.h"
 #include "exchange/planning/plan.h"
 
 namespace prefixsort {
@@ -16,14 +16,12 @@ namespace prefixsort {
 // be of any size.
 class RangePull {
  public:
-  // `borrow` is called at most once, if the range would crowd the budget and waits for no origin any more.
-  RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
+  // `kept` must be complete, and outlive this. `borrow` is called at most once, if the range would crowd the
+  // budget.
+  RangePull(SliceChannel& channel, KeptSlices& kept, SpillBudget& budget, Packing packing,
             std::function<MemoryLoan()> borrow = {});
 
-  // By position, the slices that have come whole, until all have answered. One that is filled in beforehand
-  // is not asked for.
-  std::deque<SpillBuffer>& whole_replies() { return replies_; }
-  // Fetches heads, and more of the tied ones, until the order is final. `bounds` must outlive this.
+  // Fetches more of the tied heads until the order is final. `bounds` must outlive this.
   void settle_order(const Bounds& bounds);
   unsigned tie_rounds() const { return tie_rounds_; }
   size_t whole_slices() const { return whole_slices_; }
@@ -35,6 +33,7 @@ class RangePull {
   void merge_open_heads();
 
   SliceChannel& channel_;
+  KeptSlices& kept_;
   Scratch scratch_;
   std::function<MemoryLoan()> borrow_;
   Packing packing_;

@@ -54,10 +54,9 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     conversation.reply.seal();
     conversation.whole = reply.whole();
     received_bytes += reply.packet().size();
-    const bool stays_packed = conversation.whole && step.step == pb::SliceRequest::HEADS;
-    if (conversation.asks || reply.more()) {
-      channel.start(position, next_request(conversation, pb::SliceRequest::NEXT_PACKET), counter);
-    } else if (--left > 0 && (stays_packed || received_bytes <= kUnpackedEarlyBytes)) {
+    if (conversation.asks) {
+      channel.start(position, next_request(conversation, step.step), counter);
+    } else if (!reply.more() && --left > 0 && received_bytes <= kUnpackedEarlyBytes) {
       take(position);
     }
   }

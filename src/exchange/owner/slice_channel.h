@@ -20,20 +20,20 @@ class SliceChannel {
   virtual ~SliceChannel() = default;
   // Fills in the source, range and session, and sends.
   virtual void start(size_t position, pb::SliceRequest request, Counter counter) = 0;
-  // Waits for any answer. Throws if an origin fails, or the attempt is cancelled.
+  // Waits for any answer. One that says there is more is followed by the rest, with no further request.
+  // Throws if an origin fails, or the attempt is cancelled.
   virtual Answer next() = 0;
   // A step's replies are all here. Waits until the node has a core for what follows.
   virtual void begin_merging() {}
 };
 
-// One step of the protocol with many origins at once.
+// One step of the protocol with many origins at once. For HEADS, see kept_slices.h.
 struct SliceStep {
-  pb::SliceRequest::Step step = pb::SliceRequest::HEADS;
+  pb::SliceRequest::Step step = pb::SliceRequest::MORE;
   std::vector<size_t> positions;
   std::function<const SpillBuffer&(size_t)> asks;        // packets, for MORE
   std::function<void(size_t, const SpillBuffer&)> take;  // gets each origin's reply, once it is all there
-  // In its place, if HEADS is answered with whole keys. It may keep the reply.
-  std::function<void(size_t, SpillBuffer&)> take_whole;
+  std::function<void(size_t, const SpillBuffer&)> take_whole;  // in its place, if that has whole keys
 };
 
 // The step alone decides the counter: tails, and the whole keys of a range whose order is stored, are

@@ -6,7 +6,6 @@
 #include "exchange/owner/range_pull.h"
 #include "exchange/slice_budget.h"
 #include "node/copies/repairing.h"
-#include "node/owner/remote_slices.h"
 #include "node/owner/updating.h"
 
 namespace prefixsort {
@@ -29,53 +28,17 @@ MemoryLoan borrow_from_sort(NodeContext& node) {
   return loan;
 }
 
-pb::SliceRequest opening_of(const pb::RunRange& command) {
-  pb::SliceRequest opening;
-  opening.set_range(command.range());
-  opening.set_plan_epoch(command.plan_epoch());
-  opening.set_has_removals(!command.listed().chunks().empty());
-  return opening;
-}
+}  // namespace
 
-// Goes on from the slices of a stopped attempt, and leaves its own if it is stopped too.
-void settle_order(NodeContext& node, uint64_t job, const pb::RunRange& command, const Bounds& bounds,
-                  RangePull& pull, AttemptBudget& budget) {
-  // Those replies also say what the origins have left out.
-  if (command.uses_base() || !command.listed().chunks().empty()) return pull.settle_order(bounds);
-  const Ids sources = to_ids(command.source_set());
-  const std::pair name(command.plan_epoch(), command.range());
-  const auto all = node.kept_slices.of(job);
-  std::deque<SpillBuffer>& replies = pull.whole_replies();
-  std::unique_lock lock(all->mutex);
-  auto earlier = all->value.extract(name);
-  lock.unlock();
-  for (size_t at = 0; earlier && at < sources.size(); ++at)
-    budget.take_over(earlier.mapped()->get(sources[at], replies[at]));
-  earlier = {};
-  try {
-    pull.settle_order(bounds);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kCancelled || command.race()) throw;
-    auto kept = std::make_unique<KeptSlices>(node.buffers);
-    try {
-      for (size_t at = 0; at < replies.size(); ++at) {
-        if (!replies[at].empty()) kept->add(sources[at], replies[at]);
-      }
-      lock.lock();
-      all->value[name].swap(kept);
-      lock.unlock();
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): they can be fetched again
-    }
-    throw;
-  }
-}
-
-// Notes in `outcome` what it has made, and whom it had trouble with.
-void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
-               AttemptBudget& budget, pb::RangeOutcome& outcome) {
-  const auto loaded = node.plan(job, command.plan_epoch());
-  const Packing& packing = loaded->plan.packing;
-  const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
+void merge_range(NodeContext& node, RangeAttempt& attempt) {
+  const uint64_t job = attempt.job;
+  const pb::RunRange& command = attempt.command;
+  const Task& task = *attempt.task;
+  const AttemptBudget& budget = *task.budget;
+  pb::RangeOutcome& outcome = attempt.outcome;
+  task.check();
+  const Packing& packing = attempt.loaded->plan.packing;
+  const Bounds bounds = Bounds::of_range(attempt.loaded->plan.splitters, command.range());
   const Ids source_set = to_ids(command.source_set());
 
   const Draft segment(node.store.draft_path());
@@ -83,17 +46,11 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
   // A segment that only serves to make a delta is not packed.
   const auto& model = command.has_update() ? KeyModel::none() : packing.model;
   {
-    RemoteSlices channel(node, task, job, source_set, opening_of(command),
-                         {budget, outcome, node.limits.longest_packet_bytes_for(packing), !command.race()});
-    for (const pb::SegmentNames& slice : command.base_slices()) {
-      pb::SliceRequest& opening = channel.add_last_opening();
-      *opening.mutable_segments() = slice;
-      opening.set_has_removals(command.has_removals());
-    }
-    RangePull pull(channel, node.buffers, packing, source_set.size(),
+    RemoteSlices& channel = *attempt.channel;
+    RangePull pull(channel, *attempt.kept, node.buffers, packing,
                    std::bind_front(borrow_from_sort, std::ref(node)));
-    const int64_t started_ms = steady_ms();
-    settle_order(node, job, command, bounds, pull, budget);
+    const int64_t started_ms = attempt.began_ms;
+    pull.settle_order(bounds);
     const int64_t settled_ms = steady_ms();
     std::optional<RecoveryWriter> recovery_writer;
     if (command.has_recovery_target() && !command.has_update()) {
@@ -130,6 +87,8 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
           command.range(), origin);
     }
   }
+  attempt.channel.reset();
+  attempt.kept.reset();
   if (command.has_update()) return store_as_delta(node, job, command, task, segment.path(), bounds, outcome);
 
   try {
@@ -153,8 +112,6 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
   *outcome.add_receipts() = node.receipt(name);
 }
 
-}  // namespace
-
 void dial_origins(NodeContext& node, const pb::FileName& source, const Task& task) try {
   const uint64_t nodes = node.cluster.get()->nodes.size();
   const uint64_t paid =
@@ -167,27 +124,35 @@ void dial_origins(NodeContext& node, const pb::FileName& source, const Task& tas
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the job has ended
 }
 
-pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
-                           AttemptBudget& budget) {
-  pb::RangeOutcome outcome;
-  bool lacks_plan = false;
-  try {
-    task.check();
-    lacks_plan = true;
-    node.plan(job, command.plan_epoch());
-    lacks_plan = false;
-    if (command.has_update() && !command.update().by_heads()) {
-      update_range(node, job, command, task, budget, outcome);
-    } else {
-      own_range(node, job, command, task, budget, outcome);
-    }
-  } catch (const std::exception& error) {
-    outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));
-    outcome.set_fault(static_cast<uint32_t>(fault_of(error)));
-  }
+void note_failure(const NodeContext& node, const std::exception& error, pb::RangeOutcome& outcome) {
+  outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));
+  outcome.set_fault(static_cast<uint32_t>(fault_of(error)));
+}
+
+void fetch_plan(NodeContext& node, RangeAttempt& attempt) {
+  attempt.task->check();
+  node.accounts.begin_range(attempt.job, attempt.command.range());
+  attempt.lacks_plan = true;
+  attempt.loaded = node.plan(attempt.job, attempt.command.plan_epoch());
+  attempt.lacks_plan = false;
+}
+
+void end_attempt(RangeAttempt& attempt) {
+  attempt.channel.reset();
+  attempt.kept.reset();
   // Only an audit can tell what a failed fetch of the plan has cost.
-  if (!lacks_plan) outcome.mutable_spending()->MergeFrom(budget.spending());
-  return outcome;
+  if (!attempt.lacks_plan) attempt.outcome.mutable_spending()->MergeFrom(attempt.task->budget->spending());
+  attempt.finish(*attempt.task, attempt.outcome);
+}
+
+void run_update(NodeContext& node, RangeAttempt& attempt) {
+  try {
+    fetch_plan(node, attempt);
+    update_range(node, attempt.job, attempt.command, *attempt.task, *attempt.task->budget, attempt.outcome);
+  } catch (const std::exception& error) {
+    note_failure(node, error, attempt.outcome);
+  }
+  end_attempt(attempt);
 }
 
 }  // namespace prefixsort

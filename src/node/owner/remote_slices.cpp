@@ -9,7 +9,6 @@ namespace {
 
 // What a link that damages bytes is likely to let through.
 constexpr uint64_t kPieceBytes = 2 << 10;
-constexpr int64_t kTickMs = 50;
 // Only long bounds reach this.
 constexpr uint64_t kMostOpeningBytes = 1 << 20;
 
@@ -20,16 +19,17 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
     : node_(node),
       task_(task),
       job_(job),
-      source_set_(std::move(source_set)),
       opening_(std::move(opening)),
       longest_reply_bytes_(longest_piece_bytes(books.packet_bytes)),
       copy_counter_(copy_counter),
       patient_(books.patient),
       update_(books.update),
+      follows_sources_(books.follows_sources),
       unclosed_(opening_.plan_epoch() != 0 ? node.unclosed_sessions.of(job) : nullptr),
       budget_(books.budget),
       outcome_(books.outcome),
-      slices_(source_set_.size()) {
+      gathering_(books.gathering != nullptr ? books.gathering : &alone_) {
+  set_sources(std::move(source_set));
   const auto lock = node_.puller.lock();
   node_.puller.join(*this, &task);
 }
@@ -38,73 +38,107 @@ RemoteSlices::~RemoteSlices() {
   const auto lock = node_.puller.lock();
   stop({Fault::kCancelled, "the attempt has ended"});
   node_.puller.leave(*this);
-  for (size_t position = 0; position < slices_.size(); ++position) close(position);
+  for (const uint64_t source : source_set_) close(source);
+  for (const auto& [source, reply] : answers_) gathering_->answer_bytes -= reply.packet().size();
   if (waiting_) --node_.waiting_ranges;
 }
 
+void RemoteSlices::set_sources(Ids sources) {
+  const auto lock = node_.puller.lock();
+  for (const uint64_t source : source_set_) {
+    if (std::ranges::binary_search(sources, source)) continue;
+    if (turns_.contains(source)) turns_.at(source).withdrawn = true;
+    node_.puller.withdraw(*this, source, origin_of(source));
+    turns_.erase(source);
+    close(source);
+    std::erase_if(answers_, [&](const auto& answer) {
+      if (answer.first == source) gathering_->answer_bytes -= answer.second.packet().size();
+      return answer.first == source;
+    });
+    Slice& slice = slices_.at(source);
+    budget_.drop(slice.seen_bytes, slice.unpaid_bytes);
+    slice = {.session = node_.sessions++, .replaces = true};
+    has_dropped_ = true;
+  }
+  source_set_ = std::move(sources);
+  for (const uint64_t source : source_set_) {
+    if (!slices_.contains(source)) slices_[source] = {.session = node_.sessions++, .replaces = has_dropped_};
+  }
+  budget_.set_slices(source_set_.size());
+}
+
+size_t RemoteSlices::position_of(uint64_t source) const {
+  return static_cast<size_t>(std::ranges::lower_bound(source_set_, source) - source_set_.begin());
+}
+
 // While a job runs, its next call to that origin says so, and its end closes the rest.
-void RemoteSlices::close(size_t position) {
-  if (!std::exchange(slices_[position].open, false)) return;
-  if (unclosed_ && !local(position)) {
-    unclosed_->value.emplace(peer(position), first_session_ + position);
+void RemoteSlices::close(uint64_t source) {
+  if (!std::exchange(slices_.at(source).open, false)) return;
+  if (unclosed_ && !local(source)) {
+    unclosed_->value.emplace(origin_of(source), slices_.at(source).session);
     return;
   }
   pb::Request request;
-  request.mutable_slices()->add_closes(first_session_ + position);
-  node_.network.call(peer(position), request.SerializeAsString(), {{job_, copy_counter_}, 10'000},
+  request.mutable_slices()->add_closes(slices_.at(source).session);
+  node_.network.call(origin_of(source), request.SerializeAsString(), {{job_, copy_counter_}, 10'000},
                      [](const Reply&) {});
 }
 
 void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter counter) {
   core_.reset();
   const auto lock = node_.puller.lock();
-  Slice& slice = slices_[position];
-  if (slice.turns == 0) request.set_source(source_set_[position]);
-  request.set_session(first_session_ + position);
-  request.set_turn(slice.turns++);
-  const bool copies = counter == Counter::kReplication;
-  const bool round = request.step() == pb::SliceRequest::MORE;
-  turns_[position] = {.request = std::move(request),
-                      .copies = copies,
-                      .need = {.counter = copies ? copy_counter_ : counter,
-                               .repeat = slice.reopened && !copies,
-                               .fee_bytes = round ? round_cost_bytes(slice.rounds++) : 0}};
   if (update_ != nullptr) update_->hold_back(*this);
-  ask(position);
+  begin_turn(source_set_[position], std::move(request), counter == Counter::kReplication);
+}
+
+void RemoteSlices::begin_turn(uint64_t source, pb::SliceRequest request, bool copies) {
+  Slice& slice = slices_.at(source);
+  if (slice.turns == 0) request.set_source(source);
+  request.set_session(slice.session);
+  request.set_turn(slice.turns++);
+  const bool round = request.step() == pb::SliceRequest::MORE;
+  turns_[source] = {.request = std::move(request),
+                    .copies = copies,
+                    .need = {.counter = copies ? copy_counter_ : Counter::kSort,
+                             .repeat = slice.reopened && !copies,
+                             .fee_bytes = round ? round_cost_bytes(slice.rounds++) : 0,
+                             .replaces = slice.replaces}};
+  ask(source);
 }
 
 // Nothing once the request is for a later turn, or for the rest of a packet.
-const pb::SliceRequest& RemoteSlices::opening_of(size_t position) const {
-  const pb::SliceRequest& request = turns_.at(position).request;
+const pb::SliceRequest& RemoteSlices::opening_of(uint64_t source) const {
+  const pb::SliceRequest& request = turns_.at(source).request;
   if (request.turn() != 0 || request.from_byte() != 0) return pb::SliceRequest::default_instance();
-  const size_t first = slices_.size() - last_openings_.size();
+  const size_t first = source_set_.size() - last_openings_.size();
+  const size_t position = position_of(source);
   return position < first ? opening_ : last_openings_[position - first];
 }
 
 // Replies that the attempt's thread has yet to take are in no budget, and nor are the openings under way.
 bool RemoteSlices::has_room() const {
-  return !error_ && answer_bytes_ < 8 * longest_reply_bytes_ && opening_bytes_ < kMostOpeningBytes;
+  return !error_ && gathering_->answer_bytes < 8 * longest_reply_bytes_ && opening_bytes_ < kMostOpeningBytes;
 }
 
-Charge RemoteSlices::charge_of(size_t position) const {
-  const AttemptBudget::Need& need = turns_.at(position).need;
+Charge RemoteSlices::charge_of(uint64_t source) const {
+  const AttemptBudget::Need& need = turns_.at(source).need;
   return {job_, need.counter, false, need.repeat || budget_.repeats(need.counter)};
 }
 
-bool RemoteSlices::pay(size_t position, const Puller::Way& way, pb::SliceCall& call) {
-  Turn& turn = turns_.at(position);
-  const pb::SliceRequest& opening = opening_of(position);
-  if (!local(position)) {
+bool RemoteSlices::pay(uint64_t source, const Puller::Way& way, pb::SliceCall& call) {
+  Turn& turn = turns_.at(source);
+  const pb::SliceRequest& opening = opening_of(source);
+  if (!local(source)) {
     // Keys pay for their own requests only once, and a tight budget is not spent on what waiting may cure.
     if (!turn.copies && (task_.suspended() || (way.rides && !budget_.prepaid()) ||
                          (way.relayed && way.may_heal && !budget_.ample())))
       return false;
-    const size_t closes = unclosed_ ? unclosed_->value.count(peer(position)) : 0;
+    const size_t closes = unclosed_ ? unclosed_->value.count(origin_of(source)) : 0;
     turn.need.request_bytes =
         turn.request.asks().size() + opening.bounds().ByteSizeLong() +
         (opening.has_segments() ? kMaxVarintBytes + opening.segments().ByteSizeLong() : 0) +
         (kMaxVarintBytes * closes);
-    turn.need.most_reply_bytes = slices_[position].fragile               ? kPieceBytes
+    turn.need.most_reply_bytes = slices_.at(source).fragile               ? kPieceBytes
                                  : way.most_bytes < longest_reply_bytes_ ? way.most_bytes
                                                                          : 0;
     turn.need.likely_reply_bytes = turn.left_bytes > 0 ? turn.left_bytes : 4 * way.expected_bytes;
@@ -116,68 +150,79 @@ bool RemoteSlices::pay(size_t position, const Puller::Way& way, pb::SliceCall& c
     turn.need.fee_bytes = 0;
     turn.request.set_most_bytes(static_cast<uint32_t>(ticket->most_reply_bytes));
     for (size_t left = closes; left > 0; --left)
-      call.add_closes(unclosed_->value.extract(peer(position)).mapped());
+      call.add_closes(unclosed_->value.extract(origin_of(source)).mapped());
   }
   (*call.add_slices() = turn.request).MergeFrom(opening);
   opening_bytes_ += turn.opening_bytes = opening.ByteSizeLong();
   turn.resumptions = task_.resumptions();
-  turn.moving = slices_[position].open = true;
+  turn.moving = slices_.at(source).open = true;
   return true;
 }
 
 // Where bytes are short the call stays open, so that a cut discards nothing.
-bool RemoteSlices::gives_up(size_t position) {
-  Turn& turn = turns_.at(position);
+bool RemoteSlices::gives_up(uint64_t source) {
+  Turn& turn = turns_.at(source);
   turn.moving = false;
   return turn.copies || budget_.ample();
 }
 
-void RemoteSlices::settle(size_t position, const Puller::Result& result) {
-  Turn& turn = turns_.at(position);
+void RemoteSlices::settle(uint64_t source, const Puller::Result& result) {
+  Turn& turn = turns_.at(source);
   const uint64_t most_bytes = turn.ticket.most_reply_bytes;
   const uint64_t worst_bytes =
       most_bytes == 0 ? longest_reply_bytes_ : std::min(most_bytes, longest_reply_bytes_);
   const uint64_t unseen_bytes =
       worst_bytes + (result.wire_bytes == 0 ? turn.request.ByteSizeLong() + turn.opening_bytes : 0);
   opening_bytes_ -= std::exchange(turn.opening_bytes, 0);
-  if (!local(position))
-    budget_.settle(turn.ticket, result.wire_bytes, result.lost ? call_cost_bytes(unseen_bytes) : 0);
+  if (!local(source)) {
+    const uint64_t lost_bytes = result.lost ? call_cost_bytes(unseen_bytes) : 0;
+    budget_.settle(turn.ticket, result.wire_bytes, lost_bytes);
+    Slice& slice = slices_.at(source);
+    slice.seen_bytes += turn.copies ? 0 : result.wire_bytes;
+    slice.unpaid_bytes += turn.copies || turn.ticket.paid_bytes > 0 ? 0 : result.wire_bytes + lost_bytes;
+  }
   unpaid_ = turn.moving = false;
   // A request that never left has cost nothing, and goes again as if for the first time.
   if (result.lost && !std::exchange(turn.need.repeat, true) && !turn.copies) turn.guessed_bytes = worst_bytes;
   if (result.error) {
-    take_failure(position, result);
+    take_failure(source, result);
   } else if (result.fenced) {
     if (!patient_) stop({Fault::kCancelled, "the leader counts this node as down"});
     // Unless a leader has taken the attempt on again since the call went.
     if (turn.resumptions == task_.resumptions()) task_.suspend();
-  } else if (result.reply != nullptr && take_piece(position, *result.reply)) {
-    const bool goes_on = result.reply->more() || turn.request.step() == pb::SliceRequest::ASKS;
-    turns_.erase(position);
-    answer_bytes_ += result.reply->packet().size();
-    answers_.push_back({position, std::move(*result.reply)});
+  } else if (result.reply != nullptr && take_piece(source, *result.reply)) {
+    const bool awaits_asks = turn.request.step() == pb::SliceRequest::ASKS;
+    const bool copies = turn.copies;
+    turns_.erase(source);
+    // The link does not wait for the thread, which may be one of low priority.
+    if (result.reply->more()) begin_turn(source, {}, copies);
+    gathering_->answer_bytes += result.reply->packet().size();
+    answers_.emplace_back(source, std::move(*result.reply));
     // Other answers keep until the thread next wakes, which saves two switches for each.
-    if (goes_on || turns_.empty() || answer_bytes_ > 2 * longest_reply_bytes_) changed_.notify_one();
+    if (awaits_asks || turns_.empty() || gathering_->answer_bytes > 2 * longest_reply_bytes_)
+      gathering_->wake();
     return;
   }
-  if (!error_) ask(position);
+  if (!error_ && !turn.withdrawn) ask(source);
 }
 
 void RemoteSlices::stop(const Error& error) {
   if (!error_) error_ = error;
-  changed_.notify_one();
+  gathering_->wake();
 }
 
-void RemoteSlices::take_failure(size_t position, const Puller::Result& result) {
-  Turn& turn = turns_.at(position);
-  const NodeId origin = peer(position);
+void RemoteSlices::take_failure(uint64_t source, const Puller::Result& result) {
+  Turn& turn = turns_.at(source);
+  const NodeId origin = origin_of(source);
   const Error error = result.error.value_or(Error(Fault::kFailed, ""));
   const int64_t now_ms = steady_ms();
   if (turn.failures++ == 0) turn.failing_since_ms = now_ms;
   const bool lasts = now_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
   // An origin that could not fetch the plan has opened nothing. Any other error of its own is final.
+  // A source that has gone is soon replaced, and the other sources' slices are worth the wait.
   const bool passing = turn.request.turn() == 0 && !lasts &&
-                       (error.fault() == Fault::kUnreachable || error.fault() == Fault::kStale);
+                       (error.fault() == Fault::kUnreachable || error.fault() == Fault::kStale ||
+                        (error.fault() == Fault::kMissing && follows_sources_));
   // A firewall refuses connections too, so that proves no more than silence does.
   if (result.answered ? !passing : !patient_ && (lasts || result.outage == Outage::kNone)) {
     if (!error_) outcome_.set_culprit(origin);
@@ -187,13 +232,13 @@ void RemoteSlices::take_failure(size_t position, const Puller::Result& result) {
   if (!result.lost) return;
   turn.need.fee_bytes = kHandshakeBytes;  // whichever call opens the next connection
   budget_.count(kHandshakeBytes);
-  slices_[position].fragile |= result.outage == Outage::kBreak;
+  slices_.at(source).fragile |= result.outage == Outage::kBreak;
 }
 
 // Returns true once `piece` has all of the packet.
-bool RemoteSlices::take_piece(size_t position, pb::SliceReply& piece) {
-  Slice& slice = slices_[position];
-  Turn& turn = turns_.at(position);
+bool RemoteSlices::take_piece(uint64_t source, pb::SliceReply& piece) {
+  Slice& slice = slices_.at(source);
+  Turn& turn = turns_.at(source);
   slice.open = piece.kept();
   turn.failures = 0;
   // An origin keeps no slice that fits one reply, so that one may have been sent in another form.
@@ -217,32 +262,55 @@ bool RemoteSlices::take_piece(size_t position, pb::SliceReply& piece) {
     return false;
   }
   slice.finished = !piece.kept() || ((turn.copies || piece.whole()) && !piece.more());
-  if (slice.finished) close(position);
+  if (slice.finished) close(source);
   return true;
+}
+
+// Looking at all slices takes a while among many.
+void RemoteSlices::look() {
+  if (error_) throw Error(*error_);
+  const int64_t now_ms = steady_ms();
+  if (now_ms - watched_ms_ < kTick.count() + (std::ssize(source_set_) / 4)) return;
+  watch(watched_ms_ = now_ms);
+  find_funds(now_ms);
+}
+
+SliceChannel::Answer RemoteSlices::pop_answer() {
+  auto [source, reply] = std::move(answers_.front());
+  answers_.pop_front();
+  gathering_->answer_bytes -= reply.packet().size();
+  answered_ms_ = steady_ms();
+  if (reply.has_left_out()) note_removed(source, reply);
+  return {position_of(source), std::move(reply)};
 }
 
 SliceChannel::Answer RemoteSlices::next() {
   Holding::before_wait(Rank::kServing);
-  for (auto lock = node_.puller.lock();; changed_.wait_for(lock, std::chrono::milliseconds(kTickMs))) {
-    if (error_) throw Error(*error_);
+  for (auto lock = node_.puller.lock();; changed_.wait_for(lock, kTick)) {
     if (update_ != nullptr) update_->wait();
-    if (const int64_t now_ms = steady_ms(); now_ms - watched_ms_ >= kTickMs) {
-      watch(watched_ms_ = now_ms);
-      find_funds(now_ms);
-    }
+    look();
     node_.puller.pump();
-    if (answers_.empty()) continue;
-    Answer answer = std::move(answers_.front());
-    answers_.pop_front();
-    answer_bytes_ -= answer.reply.packet().size();
-    answered_ms_ = steady_ms();
-    if (answer.reply.has_left_out()) note_removed(answer.position, answer.reply);
-    return answer;
+    if (!answers_.empty()) return pop_answer();
   }
 }
 
-void RemoteSlices::note_removed(size_t position, const pb::SliceReply& reply) {
-  if (position < slices_.size() - last_openings_.size())  // the last are the base's
+std::deque<SliceChannel::Answer> RemoteSlices::take_answers() {
+  const auto lock = node_.puller.lock();
+  look();
+  std::deque<Answer> answers;
+  while (!answers_.empty()) answers.push_back(pop_answer());
+  return answers;
+}
+
+void RemoteSlices::end_gathering(std::function<std::optional<Ids>()> new_sources) {
+  const auto lock = node_.puller.lock();
+  invariant(turns_.empty() && answers_.empty(), "gathering ends when all first replies are taken");
+  gathering_ = &alone_;
+  new_sources_ = std::move(new_sources);
+}
+
+void RemoteSlices::note_removed(uint64_t source, const pb::SliceReply& reply) {
+  if (position_of(source) < source_set_.size() - last_openings_.size())  // the last are the base's
     removed_.set_input_left_out(removed_.input_left_out() + reply.left_out().keys());
   Totals left_out = to_totals(removed_.left_out());
   *removed_.mutable_left_out() = to_message(left_out += to_totals(reply.left_out()));
@@ -304,24 +372,31 @@ void RemoteSlices::find_funds(int64_t now_ms) {
 // Ends the attempt if the leader wants that, and tells the leader what it waits for.
 void RemoteSlices::watch(int64_t now_ms) {
   task_.check();
-  for (size_t at = 0; at < slices_.size(); ++at) {
-    if (!slices_[at].finished) task_.check(peer(at), patient_);
+  const std::optional<Ids> new_sources = new_sources_ ? new_sources_() : std::nullopt;
+  for (const uint64_t source : source_set_) {
+    if (slices_.at(source).finished) continue;
+    if (!follows_sources_) task_.check(origin_of(source), patient_);
+    if (new_sources && !std::ranges::binary_search(*new_sources, source))
+      fail(Fault::kCancelled, "the leader has replaced a source whose heads were being ordered");
   }
-  if (turns_.size() > 1 + (slices_.size() / 8) || Puller::is_held(*this, now_ms)) busy_ms_ = now_ms;
-  for (const auto& [position, turn] : turns_) {
-    if (turn.failures > (slices_[position].fragile ? 1 : 0)) node_.cut_from = peer(position);
+  if (turns_.size() > 1 + (source_set_.size() / 8) || Puller::is_held(*this, now_ms)) busy_ms_ = now_ms;
+  size_t prompt_turns = 0;
+  for (const auto& [source, turn] : turns_) {
+    if (turn.failures > (slices_.at(source).fragile ? 1 : 0)) node_.cut_from = origin_of(source);
+    prompt_turns += node_.puller.is_late(origin_of(source)) ? 0 : 1;
   }
-  // Other jobs and repairs must not wait for all of the patience, even on a node that has no memory to spare.
-  if (now_ms - answered_ms_ > link_patience_ms(node_.cluster.get()->nodes.size())) let_others_pass();
-  if (now_ms - busy_ms_ <= WindowSize::kLateMs) return;
-  if (node_.limits.lets_ranges_wait && node_.puller.has_room()) let_others_pass();
-  if (turns_.empty()) return;
-  // An origin that has sorted for another has several sources.
-  const NodeId origin = peer(turns_.begin()->first);
-  const auto is_late = [&](const auto& turn) {
-    return peer(turn.first) == origin && !slices_[turn.first].fragile;
-  };
-  if (std::ranges::all_of(turns_, is_late)) node_.waiting_on = origin;
+  const bool is_overdue = now_ms - busy_ms_ > WindowSize::kLateMs;
+  if (gathering_ != &alone_) {
+    needs_link_ = 8 * prompt_turns > source_set_.size() && !(is_overdue && node_.puller.has_room());
+  } else if (now_ms - answered_ms_ > link_patience_ms(node_.cluster.get()->nodes.size()) ||
+             (is_overdue && node_.limits.lets_ranges_wait && node_.puller.has_room())) {
+    // Other jobs and repairs must not wait for all of the patience, even on a node with no memory to spare.
+    let_others_pass();
+  }
+  if (!is_overdue || turns_.empty()) return;
+  // Several origins may be slow, and the leader counts how often each is named.
+  const uint64_t source = std::next(turns_.begin(), static_cast<ptrdiff_t>(random_id() % turns_.size()))->first;
+  if (!slices_.at(source).fragile) node_.waiting_on = origin_of(source);
 }
 
 void RemoteSlices::let_others_pass() {

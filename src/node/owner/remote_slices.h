@@ -17,6 +17,13 @@ namespace prefixsort {
 // on.
 class RemoteSlices : public SliceChannel, private Puller::Pull {
  public:
+  static constexpr std::chrono::milliseconds kTick{50};
+
+  // Shared by the channels that one thread takes answers from. It is under the puller's lock.
+  struct Gathering {
+    std::function<void()> wake;
+    size_t answer_bytes = 0;
+  };
   // These outlive the channel, which settles with them as it ends.
   struct Accounting {
     AttemptBudget& budget;
@@ -24,6 +31,8 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
     size_t packet_bytes = 0;    // of the job, to price a reply that was lost
     bool patient = false;       // it waits for an origin until the leader says otherwise
     Puller::Update* update = nullptr;  // if the attempt is one
+    bool follows_sources = false;
+    Gathering* gathering = nullptr;  // if the attempt has no thread at first
   };
 
   // `opening` has the fields of the first request that are the same for all origins.
@@ -36,17 +45,28 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   Answer next() override;
   void begin_merging() override;
 
+  // These are for the thread that gathers. It must look once a tick, and when it is woken.
+  std::deque<Answer> take_answers();
+  void set_sources(Ids sources);  // positions change, and requests to any others are withdrawn
+  bool needs_link() const { return needs_link_; }
+  // `new_sources` says whether they have changed since. The pull ends if it still needs one that has gone.
+  void end_gathering(std::function<std::optional<Ids>()> new_sources);
+
   // In a merge that sorts a range anew, the last sources are the base's, and each has an opening of its own.
   pb::SliceRequest& add_last_opening() { return last_openings_.emplace_back(opening_); }
   const pb::Change& removed() const { return removed_; }  // what the job's removals did to the slices
 
  private:
   struct Slice {
+    uint64_t session = 0;
+    uint64_t seen_bytes = 0;    // for sorting
+    uint64_t unpaid_bytes = 0;  // at most, that were left for its keys to pay
     uint32_t turns = 0;
     uint32_t rounds = 0;
     bool open = false;  // its origin may have a session
     bool finished = false;
     bool reopened = false;  // so its budget may have been spent before
+    bool replaces = false;  // see AttemptBudget::Need
     bool fragile = false;   // its connection has broken, so packets come in pieces
   };
   // One request, until all of its reply is here.
@@ -58,6 +78,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
     AttemptBudget::Ticket ticket;  // of its latest call
     unsigned resumptions = 0;      // of the task, when that went
     bool moving = false;           // it is open, and not on a dead link
+    bool withdrawn = false;
     std::string packet;
     uint64_t left_bytes = 0;  // of that packet
     // The reply to the first call is counted at its worst if it was lost, until its size is known.
@@ -67,22 +88,25 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   };
 
   bool has_room() const override;
-  Charge charge_of(size_t position) const override;
-  bool pay(size_t position, const Puller::Way& way, pb::SliceCall& call) override;
-  void settle(size_t position, const Puller::Result& result) override;
-  bool gives_up(size_t position) override;
+  Charge charge_of(uint64_t source) const override;
+  bool pay(uint64_t source, const Puller::Way& way, pb::SliceCall& call) override;
+  void settle(uint64_t source, const Puller::Result& result) override;
+  bool gives_up(uint64_t source) override;
 
-  NodeId peer(size_t position) const { return origin_of(source_set_[position]); }
-  bool local(size_t position) const { return peer(position) == node_.self.node; }
-  void ask(size_t position) {
-    node_.puller.ask(*this, position, peer(position), turns_.at(position).request.step());
+  bool local(uint64_t source) const { return origin_of(source) == node_.self.node; }
+  void ask(uint64_t source) {
+    node_.puller.ask(*this, source, origin_of(source), turns_.at(source).request.step());
   }
-  const pb::SliceRequest& opening_of(size_t position) const;
-  void take_failure(size_t position, const Puller::Result& result);
-  bool take_piece(size_t position, pb::SliceReply& piece);
-  void note_removed(size_t position, const pb::SliceReply& reply);
+  size_t position_of(uint64_t source) const;
+  void begin_turn(uint64_t source, pb::SliceRequest request, bool copies);
+  void look();
+  Answer pop_answer();
+  const pb::SliceRequest& opening_of(uint64_t source) const;
+  void take_failure(uint64_t source, const Puller::Result& result);
+  bool take_piece(uint64_t source, pb::SliceReply& piece);
+  void note_removed(uint64_t source, const pb::SliceReply& reply);
   void stop(const Error& error);
-  void close(size_t position);
+  void close(uint64_t source);
   void find_funds(int64_t now_ms);
   void watch(int64_t now_ms);
   void let_others_pass();
@@ -90,30 +114,34 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   NodeContext& node_;
   const Task& task_;
   const uint64_t job_;
-  const Ids source_set_;
   const pb::SliceRequest opening_;
   std::vector<pb::SliceRequest> last_openings_;
   const uint64_t longest_reply_bytes_;
   const Counter copy_counter_;
   const bool patient_;
   Puller::Update* const update_;
-  const uint64_t first_session_ = node_.sessions.fetch_add(source_set_.size());
+  const bool follows_sources_;
   // Sessions of this job that the next call to their origin will close.
   const std::shared_ptr<PerJob<std::multimap<NodeId, uint64_t>>::Locked> unclosed_;
 
   // These are under the puller's lock.
   AttemptBudget& budget_;
   pb::RangeOutcome& outcome_;
-  std::vector<Slice> slices_;
-  std::map<size_t, Turn> turns_;  // by position
-  std::deque<Answer> answers_;
-  size_t answer_bytes_ = 0;
+  Ids source_set_;
+  std::map<uint64_t, Slice> slices_;  // by source, dropped ones included
+  std::map<uint64_t, Turn> turns_;    // likewise
+  std::deque<std::pair<uint64_t, pb::SliceReply>> answers_;
+  Gathering alone_{[this] { changed_.notify_one(); }};
+  Gathering* gathering_;
+  bool has_dropped_ = false;
   size_t opening_bytes_ = 0;  // of all turns
   std::optional<Error> error_;
   bool unpaid_ = false;  // a request waits for money
   std::condition_variable changed_;
 
-  // These are the attempt's own thread's.
+  // These are for the one thread that takes its answers.
+  std::function<std::optional<Ids>()> new_sources_;
+  bool needs_link_ = true;
   std::optional<Calls> funds_;  // while the leader has yet to answer
   NodeId funder_ = kNoNode;     // the leader that was asked
   int64_t starved_since_ms_ = 0;

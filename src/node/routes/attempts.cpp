@@ -5,7 +5,6 @@
 #include "net/unsent_bytes.h"
 #include "node/node.h"
 #include "node/owner/base_keys.h"
-#include "node/owner/owning.h"
 
 namespace prefixsort {
 namespace {
@@ -26,13 +25,15 @@ void leave_out_unsent(const pb::GetCounts& get, pb::NodeCounts& own) {
 void Node::start_attempt(const Call& call, const std::shared_ptr<const pb::Request>& request) {
   const pb::RunRange& command = request->run_range();
   const auto task = context_.tasks.add_attempt(command, call);
-  const bool joins_others = command.update().extends_base() && context_.limits.lets_ranges_wait;
-  ranges_.post([this, request, &command, task, job = call->charge.job, awaiting = std::weak_ptr(call),
-                expected = joins_others ? context_.puller.expect(task.get()) : nullptr] {
-    context_.accounts.begin_range(job, command.range());
-    pb::RangeOutcome outcome = run_range(context_, job, command, *task, *task->budget);
+  const auto finish = [this, awaiting = std::weak_ptr(call)](Task& ended, pb::RangeOutcome& outcome) {
     if (const Call awaited = awaiting.lock()) membership_.add_heartbeat(*awaited, outcome);
-    context_.tasks.finish_attempt(*task, outcome);
+    context_.tasks.finish_attempt(ended, outcome);
+  };
+  const auto attempt = std::make_shared<RangeAttempt>(call->charge.job, command, task, finish);
+  if (!command.has_update() || command.update().by_heads()) return gatherer_.add(attempt);
+  const bool joins_others = command.update().extends_base() && context_.limits.lets_ranges_wait;
+  ranges_.post([this, attempt, expected = joins_others ? context_.puller.expect(task.get()) : nullptr] {
+    run_update(context_, *attempt);
   });
 }
 
@@ -65,6 +66,9 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
   switch (request->body_case()) {
     case pb::Request::kRunRange:
       start_attempt(call, request);
+      return true;
+    case pb::Request::kSetSources:
+      answer(call, [&] { gatherer_.set_sources(job, request->set_sources()); });
       return true;
     case pb::Request::kAwaitRange:
       context_.tasks.await(request->await_range(), call);

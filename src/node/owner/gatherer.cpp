@@ -1,0 +1,185 @@
+#include "node/owner/gatherer.h"
+
+#include <filesystem>
+
+namespace prefixsort {
+namespace {
+
+bool applies_to(const pb::SetSources* sources, const RangeAttempt& attempt) {
+  return sources != nullptr && attempt.command.follows_sources() &&
+         sources->version() > std::max(attempt.command.attempt(), attempt.sources_version);
+}
+
+const pb::IdSet& sources_of(const pb::SetSources& sources, uint32_t range) {
+  const auto few = sources.few().find(range);
+  return few == sources.few().end() ? sources.source_set() : few->second;
+}
+
+// Replies about a base or removals also say what the origins have left out.
+bool may_leave_slices(const pb::RunRange& command) {
+  return !command.race() && !command.uses_base() && command.listed().chunks().empty();
+}
+
+void follow(const pb::SetSources& latest, RangeAttempt& attempt) {
+  pb::RunRange& command = attempt.command;
+  attempt.sources_version = latest.version();
+  *command.mutable_source_set() = sources_of(latest, command.range());
+  *command.mutable_input() = latest.input();
+  command.set_awaits_sources(!latest.has_input());
+  attempt.kept->set_sources(to_ids(command.source_set()));
+  attempt.channel->set_sources(attempt.kept->sources());
+}
+
+}  // namespace
+
+void Gatherer::wake(Job& job) {
+  const std::lock_guard lock(job.mutex);
+  if (!std::exchange(job.value.has_news, true)) job.value.changed.notify_one();
+}
+
+void Gatherer::add(std::shared_ptr<RangeAttempt> attempt) {
+  const std::shared_ptr<Job> job = jobs_.of(attempt->job);
+  {
+    const std::lock_guard lock(job->mutex);
+    job->value.added.push_back(std::move(attempt));
+    if (!std::exchange(job->value.has_thread, true)) threads_.post([this, job] { run(job); });
+  }
+  wake(*job);
+}
+
+void Gatherer::set_sources(uint64_t job, const pb::SetSources& sources) {
+  const std::shared_ptr<Job> its = jobs_.of(job);
+  {
+    const std::lock_guard lock(its->mutex);
+    std::shared_ptr<const pb::SetSources>& latest = its->value.sources;
+    if (!latest || latest->version() < sources.version()) latest = std::make_shared<pb::SetSources>(sources);
+  }
+  wake(*its);
+}
+
+void Gatherer::run(const std::shared_ptr<Job>& job) {
+  Inbox& inbox = job->value;
+  inbox.gathering.wake = [&its = *job] { wake(its); };
+  Attempts attempts;     // oldest first
+  uint32_t waiting = 0;  // this job's part of the node's count
+  for (bool goes_on = true; goes_on;) {
+    std::unique_lock lock(job->mutex);
+    inbox.changed.wait_for(lock, RemoteSlices::kTick, [&] { return inbox.has_news; });
+    inbox.has_news = false;
+    attempts.splice(attempts.end(), inbox.added);
+    const std::shared_ptr<const pb::SetSources> sources = inbox.sources;
+    size_t place = inbox.merging;
+    // A node whose merges fall far behind should get no more ranges.
+    size_t idle = std::min<size_t>(inbox.merging_whole, node_.limits.ranges_at_once);
+    goes_on = !attempts.empty() || inbox.merging > 0;
+    inbox.has_thread = goes_on;
+    lock.unlock();
+
+    uint64_t kept_bytes = 0;
+    attempts.remove_if([&](const std::shared_ptr<RangeAttempt>& attempt) {
+      try {
+        attempt->task->check();
+        if (!attempt->channel) begin(*attempt, *job);
+        if (gather(*attempt, sources.get(), place++ >= node_.limits.ranges_at_once)) {
+          hand_over(attempt, job);
+          return true;
+        }
+        idle += attempt->channel->needs_link() ? 0 : 1;
+        kept_bytes += attempt->kept->bytes();
+        return false;
+      } catch (const std::exception& error) {
+        attempt->channel.reset();
+        if (fault_of(error) == Fault::kCancelled && attempt->kept && may_leave_slices(attempt->command)) {
+          attempt->kept->keep_only_whole();
+          inbox.left[{attempt->command.plan_epoch(), attempt->command.range()}] = std::move(attempt->kept);
+        }
+        note_failure(node_, error, attempt->outcome);
+        end_attempt(*attempt);
+        return true;
+      }
+    });
+    if (idle > waiting && !has_disk_room(kept_bytes)) idle = 0;
+    node_.waiting_ranges += static_cast<uint32_t>(idle) - std::exchange(waiting, static_cast<uint32_t>(idle));
+    const auto pulling = node_.puller.lock();
+    node_.puller.pump();
+  }
+}
+
+// Kept slices take at most half of the room, since their segments are written before they are deleted.
+bool Gatherer::has_disk_room(uint64_t kept_bytes) const {
+  std::error_code unknown;  // then a write will tell
+  return std::filesystem::space(node_.store.scratch(), unknown).available > kept_bytes;
+}
+
+void Gatherer::begin(RangeAttempt& attempt, Job& job) {
+  const pb::RunRange& command = attempt.command;
+  fetch_plan(node_, attempt);
+  auto left = job.value.left.extract({command.plan_epoch(), command.range()});
+  attempt.kept = left ? std::move(left.mapped()) : std::make_unique<KeptSlices>(node_.buffers);
+  attempt.kept->set_sources(to_ids(command.source_set()));
+  attempt.task->budget->take_over(attempt.kept->bytes());
+
+  pb::SliceRequest opening;
+  opening.set_range(command.range());
+  opening.set_plan_epoch(command.plan_epoch());
+  opening.set_has_removals(!command.listed().chunks().empty());
+  RemoteSlices& channel = attempt.channel.emplace(
+      node_, *attempt.task, attempt.job, attempt.kept->sources(), std::move(opening),
+      RemoteSlices::Accounting{
+          .budget = *attempt.task->budget,
+          .outcome = attempt.outcome,
+          .packet_bytes = node_.limits.longest_packet_bytes_for(attempt.loaded->plan.packing),
+          .patient = !command.race(),
+          .follows_sources = command.follows_sources(),
+          .gathering = &job.value.gathering});
+  for (const pb::SegmentNames& slice : command.base_slices()) {
+    pb::SliceRequest& of_base = channel.add_last_opening();
+    *of_base.mutable_segments() = slice;
+    of_base.set_has_removals(command.has_removals());
+  }
+}
+
+// Returns true once the attempt has all slices of a complete set of sources.
+bool Gatherer::gather(RangeAttempt& attempt, const pb::SetSources* latest, bool far_ahead) {
+  KeptSlices& kept = *attempt.kept;
+  for (const SliceChannel::Answer& answer : attempt.channel->take_answers()) kept.add(answer, far_ahead);
+  if (kept.is_complete() && !attempt.command.awaits_sources()) return true;
+  if (applies_to(latest, attempt)) follow(*latest, attempt);
+  // A call to this node takes no room in the window, so it would drive the sort far ahead of the link.
+  const auto is_local = [&](uint64_t source) { return origin_of(source) == node_.self.node; };
+  if (kept.asked_slices() < kept.sources().size()) {
+    const bool has_turn = kept.complete_slices() > 0 || std::ranges::all_of(kept.sources(), is_local);
+    for (size_t at = 0; at < kept.sources().size(); ++at) {
+      if (has_turn || !is_local(kept.sources()[at])) kept.ask(*attempt.channel, at);
+    }
+  }
+  return kept.is_complete() && !attempt.command.awaits_sources();
+}
+
+void Gatherer::hand_over(const std::shared_ptr<RangeAttempt>& attempt, const std::shared_ptr<Job>& job) {
+  attempt->channel->end_gathering([&its = *job, &attempt = *attempt]() -> std::optional<Ids> {
+    const std::lock_guard lock(its.mutex);
+    if (!applies_to(its.value.sources.get(), attempt)) return std::nullopt;
+    attempt.sources_version = its.value.sources->version();
+    return to_ids(sources_of(*its.value.sources, attempt.command.range()));
+  });
+  const size_t whole = attempt->kept->are_all_whole() ? 1 : 0;
+  const std::lock_guard lock(job->mutex);
+  ++job->value.merging;
+  job->value.merging_whole += whole;
+  mergers_.post([=, this] {
+    try {
+      merge_range(node_, *attempt);
+    } catch (const std::exception& error) {
+      note_failure(node_, error, attempt->outcome);
+    }
+    {
+      const std::lock_guard ending(job->mutex);
+      --job->value.merging;
+      job->value.merging_whole -= whole;
+    }
+    end_attempt(*attempt);
+  });
+}
+
+}  // namespace prefixsort
