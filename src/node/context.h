@@ -42,6 +42,11 @@ struct HeldRemovals {
   std::shared_ptr<const Removals> lists;
 };
 
+struct PackedSource {
+  std::shared_ptr<SliceTable> table;
+  std::shared_ptr<const Plans::Loaded> plan;  // by which that is cut, once the sort has one
+};
+
 // What all of a node's services share.
 struct NodeContext {
   NodeContext(const ClusterFile& file, NodeId id);
@@ -93,7 +98,7 @@ struct NodeContext {
   PerJob<HeldRemovals> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
   PerJob<HeldInput> input_files;
-  PerJob<std::map<uint64_t, std::shared_ptr<SliceTable>>> slice_tables;  // by source
+  PerJob<std::map<uint64_t, PackedSource>> slice_tables;  // by source
 
   std::atomic<uint64_t> sessions = 0;  // that this node has opened, as an owner
   // For heartbeats.

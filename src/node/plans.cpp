@@ -18,6 +18,15 @@ bool is_ready(const auto& slot) {
 
 }  // namespace
 
+std::optional<uint32_t> Plans::Loaded::same_range(const Plan& other, uint32_t range) const {
+  if (other.id == plan.id) return range;
+  if (other.packing.model->id() != plan.packing.model->id()) return std::nullopt;
+  const Bounds bounds = Bounds::of_range(other.splitters, range);
+  const uint32_t first = plan.splitters.ranges_within(bounds.from, bounds.to).first;
+  const Bounds own = Bounds::of_range(plan.splitters, first);
+  return own.from == bounds.from && own.to == bounds.to ? std::optional(first) : std::nullopt;
+}
+
 void Plans::put(uint64_t job, uint64_t epoch, const std::string& stored) {
   std::promise<Fetched> promise;
   promise.set_value({load(stored)});

@@ -18,6 +18,9 @@ class Plans {
   struct Loaded {
     std::string stored;
     Plan plan;
+
+    // The number that this plan gives to the bounds of another's range, unless one of them has split those.
+    std::optional<uint32_t> same_range(const Plan& other, uint32_t range) const;
   };
 
   Plans(Network& network, NodeId self, const Commander& commander, std::function<void()> note_arrival)

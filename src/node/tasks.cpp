@@ -82,7 +82,7 @@ std::shared_ptr<Task> Tasks::add_attempt(const pb::RunRange& command, const Call
   const std::lock_guard lock(mutex_);
   task->budget = std::make_unique<AttemptBudget>(command.funds(), to_ids(command.source_set()).size());
   task->range_ = command.range();
-  task->follows_sources_ = command.follows_sources();
+  task->plan_epoch_ = command.plan_epoch();
   task->call_ = call;
   return task;
 }
@@ -119,7 +119,7 @@ void Tasks::list_attempts(uint64_t job, pb::AuditReply& reply) {
     pb::RunningAttempt& entry = *reply.add_running() = task->budget->so_far();
     entry.set_attempt(task->id_);
     entry.set_range(*task->range_);
-    entry.set_follows_sources(task->follows_sources_);
+    entry.set_plan_epoch(task->plan_epoch_);
   }
 }
 

@@ -48,7 +48,7 @@ class Task {
   uint64_t job_;
   uint64_t id_;
   bool is_sort_ = false;
-  bool follows_sources_ = false;
+  uint64_t plan_epoch_ = 0;  // of an attempt
   std::atomic<bool> cancelled_ = false;
   mutable std::atomic<bool> is_answered_ = false;
   mutable std::mutex mutex_;

@@ -69,7 +69,8 @@ void AttemptBudget::settle(const Ticket& ticket, uint64_t seen_bytes, uint64_t u
 
 uint64_t AttemptBudget::wanted_bytes() const {
   constexpr uint64_t kLeastBytes = 16 << 10;
-  return owed_bytes_ > allowance_bytes_ ? owed_bytes_ + kLeastBytes : std::max(kLeastBytes, certain_bytes_ / 2);
+  return owed_bytes_ > allowance_bytes_ ? owed_bytes_ + kLeastBytes
+                                        : std::max(kLeastBytes, certain_bytes_ / 2);
 }
 
 void AttemptBudget::add(uint64_t bytes) {

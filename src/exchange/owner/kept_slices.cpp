@@ -36,6 +36,10 @@ void KeptSlices::ask(SliceChannel& channel, size_t position) {
 void KeptSlices::add(const SliceChannel::Answer& answer, bool far_ahead) {
   Slice& slice = at(answer.position);
   invariant(!slice.complete, "no packet follows a reply's last");
+  if (answer.voids_earlier) {
+    bytes_ -= std::exchange(slice.bytes, 0);
+    return slice.packets.clear();
+  }
   const SpillBudget& budget = in_memory_.budget();
   // An eighth of the budget is for serving.
   if (far_ahead && slice.bytes == 0 && budget.free_bytes < 4 * budget.serving_bytes)

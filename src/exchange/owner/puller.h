@@ -58,7 +58,7 @@ class Puller {
    private:
     friend class Puller;
     std::map<std::pair<uint64_t, uint64_t>, int> queue_;  // the kinds, by the origin's place and the source
-    int64_t held_until_ms_ = 0;                         // before that, its requests go only with others
+    int64_t held_until_ms_ = 0;                           // before that, its requests go only with others
   };
 
   // An update of a range, which by turns computes and waits for replies. At first it computes.
@@ -94,7 +94,7 @@ class Puller {
     expected_.erase(update);
   }
   void leave(Pull& pull);                                          // its open requests are settled as lost
-  void withdraw(Pull& pull, uint64_t source, NodeId origin);  // likewise, for one request
+  void withdraw(Pull& pull, uint64_t source, NodeId origin);       // likewise, for one request
   void ask(Pull& pull, uint64_t source, NodeId origin, int kind);  // the kind is as for WindowSize
   // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
   void pump();

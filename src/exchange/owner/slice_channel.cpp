@@ -48,7 +48,8 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
   };
   uint64_t received_bytes = 0;
   for (size_t left = open.size(); left > 0;) {
-    const auto [position, reply] = channel.next();
+    const auto [position, reply, voids_earlier] = channel.next();
+    invariant(!voids_earlier, "only HEADS is answered anew");
     Conversation& conversation = open.at(position);
     if (!reply.packet().empty()) conversation.reply.add_text(reply.packet());
     conversation.reply.seal();

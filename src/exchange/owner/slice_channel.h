@@ -15,6 +15,7 @@ class SliceChannel {
   struct Answer {
     size_t position = 0;
     pb::SliceReply reply;
+    bool voids_earlier = false;  // in place of a reply: the answer to HEADS begins again
   };
 
   virtual ~SliceChannel() = default;

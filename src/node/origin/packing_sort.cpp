@@ -89,15 +89,23 @@ void yield_to_merges(NodeContext& node, const SliceTable& slices, size_t ranges)
 // However the sort ends, the calls that wait for it must go on.
 class ListedTable {
  public:
-  ListedTable(NodeContext& node, const pb::FileName& source) {
-    const auto tables = node.slice_tables.of(source.job());
-    const std::scoped_lock lock(tables->mutex);
-    tables->value[source.id()] = table;
+  ListedTable(NodeContext& node, const pb::FileName& source)
+      : tables_(node.slice_tables.of(source.job())), source_(source.id()) {
+    set_plan(nullptr);
   }
   ListedTable(ListedTable&&) = delete;
   ~ListedTable() { table->close(); }
 
+  void set_plan(std::shared_ptr<const Plans::Loaded> plan) const {
+    const std::scoped_lock lock(tables_->mutex);
+    tables_->value[source_] = {table, std::move(plan)};
+  }
+
   const std::shared_ptr<SliceTable> table = std::make_shared<SliceTable>();
+
+ private:
+  const std::shared_ptr<decltype(NodeContext::slice_tables)::Locked> tables_;
+  const uint64_t source_;
 };
 
 }  // namespace
@@ -149,6 +157,7 @@ Totals sort_and_pack(NodeContext& node, const pb::FileName& source, const Task& 
   const ListedTable slices(node, source);
   OpenSource open(node, source, task, metadata, sampler.finish(), [&] { return preview_of(sorter, node); });
   const std::shared_ptr<const Plans::Loaded> loaded = open.plan();
+  slices.set_plan(loaded);
 
   const Draft run(node.store.draft_path());
   RunPacker packer(run.path(),

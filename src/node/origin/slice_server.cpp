@@ -27,27 +27,38 @@ bool may_take_blocks(const pb::SliceRequest& request) {
   return request.step() == pb::SliceRequest::HEADS && !request.has_bounds() && !request.has_removals();
 }
 
+// Ranges may have been split since the run was cut, or since the owner began.
+std::optional<uint32_t> range_in(const PackedSource& packed, const Plan& plan, uint32_t range) {
+  return packed.plan ? packed.plan->same_range(plan, range) : range;
+}
+
+std::optional<SlicePlace> place_in(const PackedSource& packed, const Plan& plan, uint32_t range) {
+  const auto same = packed.plan ? packed.plan->same_range(plan, range) : std::nullopt;
+  return same ? packed.table->find(packed.plan->plan, *same) : std::nullopt;
+}
+
 }  // namespace
 
-// Null unless the request opens a slice of a packed run that this process has begun.
-std::shared_ptr<SliceTable> SliceServer::table_for(uint64_t job, const pb::SliceRequest& request) {
-  if (request.turn() != 0 || request.has_segments() || !node_.slice_tables.has(job)) return nullptr;
+// Empty unless the request opens a slice of a packed run that this process has begun.
+PackedSource SliceServer::table_for(uint64_t job, const pb::SliceRequest& request) {
+  if (request.turn() != 0 || request.has_segments() || !node_.slice_tables.has(job)) return {};
   const auto tables = node_.slice_tables.of(job);
   const std::lock_guard lock(tables->mutex);
   const auto found = tables->value.find(request.source());
-  return found == tables->value.end() ? nullptr : found->second;
+  return found == tables->value.end() ? PackedSource() : found->second;
 }
 
 bool SliceServer::defer(const pb::SliceCall& call, uint64_t job, const std::function<void()>& resume) {
   return std::ranges::any_of(call.slices(), [&](const pb::SliceRequest& request) {
-    const std::shared_ptr<SliceTable> table = table_for(job, request);
+    const std::shared_ptr<SliceTable> table = table_for(job, request).table;
     if (!table || table->is_closed()) return false;
     if (may_take_blocks(request)) {
       try {
         // The sort waits for the plan, so that is fetched first.
         const auto loaded = node_.plan(job, request.plan_epoch());
-        if (table->defer(request.range(), resume)) return true;
-        if (table->find(loaded->plan, request.range())) return false;
+        const auto range = range_in(table_for(job, request), loaded->plan, request.range());
+        if (range && table->defer(*range, resume)) return true;
+        if (place_in(table_for(job, request), loaded->plan, request.range())) return false;
       } catch (const std::exception&) {
         return false;  // the answer says why
       }
@@ -95,8 +106,9 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
   }
   const pb::FileName file = file_name(session.job, pb::KIND_SOURCE, request.source());
   node_.store.check_on_failure(file, [&] {
-    const auto table = may_take_blocks(request) ? table_for(session.job, request) : nullptr;
-    if (const auto place = table ? table->find(loaded->plan, request.range()) : std::nullopt) {
+    if (const auto place = may_take_blocks(request)
+                               ? place_in(table_for(session.job, request), loaded->plan, request.range())
+                               : std::nullopt) {
       node_.store.info(file);  // throws if it has been set aside
       return slice.open(*place, bounds, node_.limits.longest_packet_bytes_for(packing));
     }

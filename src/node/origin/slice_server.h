@@ -51,7 +51,7 @@ class SliceServer {
   std::shared_ptr<Session> find(const Name& name, const pb::SliceRequest& request, uint64_t job);
   pb::SliceReply take_turn(Session& session, const pb::SliceRequest& request, bool local);
   pb::SliceReply open(Session& session, const pb::SliceRequest& request, bool local);
-  std::shared_ptr<SliceTable> table_for(uint64_t job, const pb::SliceRequest& request);
+  PackedSource table_for(uint64_t job, const pb::SliceRequest& request);
   std::shared_ptr<const SourceRuns> runs_of(const pb::FileName& source);
 
   NodeContext& node_;

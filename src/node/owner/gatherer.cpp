@@ -20,8 +20,16 @@ bool may_leave_slices(const pb::RunRange& command) {
   return !command.race() && !command.uses_base() && command.listed().chunks().empty();
 }
 
-void follow(const pb::SetSources& latest, RangeAttempt& attempt) {
+void follow(NodeContext& node, const pb::SetSources& latest, RangeAttempt& attempt) {
   pb::RunRange& command = attempt.command;
+  if (latest.plan_epoch() > command.plan_epoch()) {
+    const auto loaded = node.plan(attempt.job, latest.plan_epoch());
+    const std::optional<uint32_t> range = loaded->same_range(attempt.loaded->plan, command.range());
+    if (!range) fail(Fault::kCancelled, "the leader has split the range");
+    attempt.loaded = loaded;
+    command.set_plan_epoch(latest.plan_epoch());
+    command.set_range(*range);
+  }
   attempt.sources_version = latest.version();
   *command.mutable_source_set() = sources_of(latest, command.range());
   *command.mutable_input() = latest.input();
@@ -144,7 +152,7 @@ bool Gatherer::gather(RangeAttempt& attempt, const pb::SetSources* latest, bool 
   KeptSlices& kept = *attempt.kept;
   for (const SliceChannel::Answer& answer : attempt.channel->take_answers()) kept.add(answer, far_ahead);
   if (kept.is_complete() && !attempt.command.awaits_sources()) return true;
-  if (applies_to(latest, attempt)) follow(*latest, attempt);
+  if (applies_to(latest, attempt)) follow(node_, *latest, attempt);
   // A call to this node takes no room in the window, so it would drive the sort far ahead of the link.
   const auto is_local = [&](uint64_t source) { return origin_of(source) == node_.self.node; };
   if (kept.asked_slices() < kept.sources().size()) {

@@ -39,7 +39,7 @@ RemoteSlices::~RemoteSlices() {
   stop({Fault::kCancelled, "the attempt has ended"});
   node_.puller.leave(*this);
   for (const uint64_t source : source_set_) close(source);
-  for (const auto& [source, reply] : answers_) gathering_->answer_bytes -= reply.packet().size();
+  for (const auto& [source, answer] : answers_) gathering_->answer_bytes -= answer.reply.packet().size();
   if (waiting_) --node_.waiting_ranges;
 }
 
@@ -52,7 +52,7 @@ void RemoteSlices::set_sources(Ids sources) {
     turns_.erase(source);
     close(source);
     std::erase_if(answers_, [&](const auto& answer) {
-      if (answer.first == source) gathering_->answer_bytes -= answer.second.packet().size();
+      if (answer.first == source) gathering_->answer_bytes -= answer.second.reply.packet().size();
       return answer.first == source;
     });
     Slice& slice = slices_.at(source);
@@ -138,7 +138,7 @@ bool RemoteSlices::pay(uint64_t source, const Puller::Way& way, pb::SliceCall& c
         turn.request.asks().size() + opening.bounds().ByteSizeLong() +
         (opening.has_segments() ? kMaxVarintBytes + opening.segments().ByteSizeLong() : 0) +
         (kMaxVarintBytes * closes);
-    turn.need.most_reply_bytes = slices_.at(source).fragile               ? kPieceBytes
+    turn.need.most_reply_bytes = slices_.at(source).fragile              ? kPieceBytes
                                  : way.most_bytes < longest_reply_bytes_ ? way.most_bytes
                                                                          : 0;
     turn.need.likely_reply_bytes = turn.left_bytes > 0 ? turn.left_bytes : 4 * way.expected_bytes;
@@ -197,7 +197,7 @@ void RemoteSlices::settle(uint64_t source, const Puller::Result& result) {
     // The link does not wait for the thread, which may be one of low priority.
     if (result.reply->more()) begin_turn(source, {}, copies);
     gathering_->answer_bytes += result.reply->packet().size();
-    answers_.emplace_back(source, std::move(*result.reply));
+    answers_.push_back({source, {.reply = std::move(*result.reply)}});
     // Other answers keep until the thread next wakes, which saves two switches for each.
     if (awaits_asks || turns_.empty() || gathering_->answer_bytes > 2 * longest_reply_bytes_)
       gathering_->wake();
@@ -211,6 +211,21 @@ void RemoteSlices::stop(const Error& error) {
   gathering_->wake();
 }
 
+// The origin has lost the session. To give up would lose the other origins' slices.
+void RemoteSlices::open_anew(uint64_t source) {
+  Slice& slice = slices_.at(source);
+  slice.session = node_.sessions++;
+  slice.turns = 1;
+  slice.open = false;
+  slice.reopened = true;
+  Turn& turn = turns_.at(source);
+  turn = {.need = {.repeat = true, .replaces = slice.replaces}};
+  turn.request.set_step(pb::SliceRequest::HEADS);
+  turn.request.set_source(source);
+  turn.request.set_session(slice.session);
+  answers_.push_back({source, {.voids_earlier = true}});
+}
+
 void RemoteSlices::take_failure(uint64_t source, const Puller::Result& result) {
   Turn& turn = turns_.at(source);
   const NodeId origin = origin_of(source);
@@ -218,6 +233,9 @@ void RemoteSlices::take_failure(uint64_t source, const Puller::Result& result) {
   const int64_t now_ms = steady_ms();
   if (turn.failures++ == 0) turn.failing_since_ms = now_ms;
   const bool lasts = now_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
+  if (result.answered && error.fault() == Fault::kUnreachable && follows_sources_ && gathering_ != &alone_ &&
+      (turn.request.turn() != 0 || turn.request.from_byte() != 0))
+    return open_anew(source);
   // An origin that could not fetch the plan has opened nothing. Any other error of its own is final.
   // A source that has gone is soon replaced, and the other sources' slices are worth the wait.
   const bool passing = turn.request.turn() == 0 && !lasts &&
@@ -276,12 +294,13 @@ void RemoteSlices::look() {
 }
 
 SliceChannel::Answer RemoteSlices::pop_answer() {
-  auto [source, reply] = std::move(answers_.front());
+  auto [source, answer] = std::move(answers_.front());
   answers_.pop_front();
-  gathering_->answer_bytes -= reply.packet().size();
+  gathering_->answer_bytes -= answer.reply.packet().size();
   answered_ms_ = steady_ms();
-  if (reply.has_left_out()) note_removed(source, reply);
-  return {position_of(source), std::move(reply)};
+  if (answer.reply.has_left_out()) note_removed(source, answer.reply);
+  answer.position = position_of(source);
+  return answer;
 }
 
 SliceChannel::Answer RemoteSlices::next() {
@@ -375,7 +394,7 @@ void RemoteSlices::watch(int64_t now_ms) {
   const std::optional<Ids> new_sources = new_sources_ ? new_sources_() : std::nullopt;
   for (const uint64_t source : source_set_) {
     if (slices_.at(source).finished) continue;
-    if (!follows_sources_) task_.check(origin_of(source), patient_);
+    task_.check(origin_of(source), patient_);
     if (new_sources && !std::ranges::binary_search(*new_sources, source))
       fail(Fault::kCancelled, "the leader has replaced a source whose heads were being ordered");
   }
@@ -395,7 +414,8 @@ void RemoteSlices::watch(int64_t now_ms) {
   }
   if (!is_overdue || turns_.empty()) return;
   // Several origins may be slow, and the leader counts how often each is named.
-  const uint64_t source = std::next(turns_.begin(), static_cast<ptrdiff_t>(random_id() % turns_.size()))->first;
+  const uint64_t source =
+      std::next(turns_.begin(), static_cast<ptrdiff_t>(random_id() % turns_.size()))->first;
   if (!slices_.at(source).fragile) node_.waiting_on = origin_of(source);
 }
 

@@ -102,6 +102,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   void look();
   Answer pop_answer();
   const pb::SliceRequest& opening_of(uint64_t source) const;
+  void open_anew(uint64_t source);
   void take_failure(uint64_t source, const Puller::Result& result);
   bool take_piece(uint64_t source, pb::SliceReply& piece);
   void note_removed(uint64_t source, const pb::SliceReply& reply);
@@ -128,9 +129,9 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   AttemptBudget& budget_;
   pb::RangeOutcome& outcome_;
   Ids source_set_;
-  std::map<uint64_t, Slice> slices_;  // by source, dropped ones included
-  std::map<uint64_t, Turn> turns_;    // likewise
-  std::deque<std::pair<uint64_t, pb::SliceReply>> answers_;
+  std::map<uint64_t, Slice> slices_;                 // by source, dropped ones included
+  std::map<uint64_t, Turn> turns_;                   // likewise
+  std::deque<std::pair<uint64_t, Answer>> answers_;  // with their sources
   Gathering alone_{[this] { changed_.notify_one(); }};
   Gathering* gathering_;
   bool has_dropped_ = false;
