@@ -35,7 +35,12 @@ install(FILES packaging/prefixsort-node@.service DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME prefixsort.conf)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 install(FILES ${CMAKE_BINARY_DIR}/changelog.gz TYPE DOC)
-install(DIRECTORY docs/ TYPE DOC)
+# As in the repository, so that the manual's links work.
+install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
+install(DIRECTORY docs journal TYPE DOC)
+foreach(folder bench src/format/legacy src/leader tests/cases tests/faults tests/recorder)
+  install(FILES ${folder}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder})
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

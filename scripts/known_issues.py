@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Rewrites the README's known issues from the marks of open cases. Run it after adding or deleting one."""
+"""Rewrites the lists of known issues from the marks of open cases. Run it after adding or deleting one."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -19,24 +20,37 @@ KINDS = {
 TRIGGERS = ["plain use", "one fault", "several faults"]
 
 
-def written_list() -> str:
+def is_prominent(kind: str, trigger: str) -> bool:
+    return kind in ("loss", "wrong") or (trigger == "plain use" and kind != "no fix")
+
+
+def written_list(level: str, is_listed: Callable[[str, str], bool]) -> str:
     issues: dict[str, set[tuple[int, str]]] = {kind: set() for kind in KINDS}
     for mark in ROOT.glob("tests/cases/open/*"):
         issue, rank, *_ = mark.read_text().splitlines()
         kind, trigger = rank.split(", ")
-        issues[kind].add((TRIGGERS.index(trigger), issue))
+        if is_listed(kind, trigger):
+            issues[kind].add((TRIGGERS.index(trigger), issue))
     text = ""
     for kind, heading in KINDS.items():
         if issues[kind]:
-            text += f"\n### {heading}\n\n" + "".join(f"- {issue}\n" for _, issue in sorted(issues[kind]))
+            text += f"\n{level} {heading}\n\n" + "".join(f"- {issue}\n" for _, issue in sorted(issues[kind]))
     return BEGIN + text + "\n" + END
 
 
+def written_lists() -> dict[Path, str]:
+    """The marks' links start from the repository's root."""
+    return {
+        ROOT / "README.md": written_list("###", is_prominent),
+        ROOT / "docs/known-issues.md": written_list("##", lambda *_: True).replace("](docs/", "]("),
+    }
+
+
 def main() -> None:
-    page = ROOT / "README.md"
-    before, rest = page.read_text().split(BEGIN)
-    _, after = rest.split(END)
-    page.write_text(before + written_list() + after)
+    for page, text in written_lists().items():
+        before, rest = page.read_text().split(BEGIN)
+        _, after = rest.split(END)
+        page.write_text(before + text + after)
 
 
 if __name__ == "__main__":

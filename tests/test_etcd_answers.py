@@ -136,7 +136,7 @@ class OnlyNewerMembersLeft(Exception):
     """They may then agree on their own version, which the one that is joining cannot run."""
 
 
-@pytest.mark.xfail(reason="see README.md#known-issues", raises=OnlyNewerMembersLeft, strict=True)
+@pytest.mark.xfail(reason="see docs/known-issues.md", raises=OnlyNewerMembersLeft, strict=True)
 def test_the_last_old_member_stays_until_its_old_successor_is_listed(hosts):
     changes = []
 

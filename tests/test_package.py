@@ -64,6 +64,21 @@ def test_the_package_has_the_changelog(usr):
     assert changelog == (BUILD.parent / "CHANGELOG.md").read_bytes()
 
 
+def anchors_of(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_the_packaged_manual_has_no_dead_link(usr):
+    root, dead = usr / "share/doc/prefixsort", []
+    for page in [root / "README.md", root / "CHANGELOG.md", *root.glob("docs/*.md")]:
+        for path, anchor in re.findall(r"\]\((?!https?:)([^)# ]*)#?([^) ]*)\)", page.read_text()):
+            target = page.parent / path if path else page
+            if not target.exists() or anchor and anchor not in anchors_of(target):
+                dead.append(f"{page.name}: {path}#{anchor}")
+    assert dead == []
+
+
 def test_the_manual_and_completion_cover_every_command_and_option(usr):
     roff = run("gzip", "-dc", usr / "share/man/man1/prefixsort.1.gz")
     assert run("groff", "-man", "-Tutf8", "-ww", "-z", input=roff, stderr=subprocess.STDOUT) == b""

@@ -7,7 +7,7 @@ import pytest
 from faults.network import isolated
 
 from cases.runner import MARKS, all_cases, is_stress, mark_of
-from scripts.known_issues import ROOT, written_list
+from scripts.known_issues import written_lists
 
 
 class BugShowed(Exception):
@@ -44,5 +44,6 @@ def test_each_mark_names_one_case():
     assert [mark.name for mark in MARKS.glob("*") if names.count(mark.name) != 1] == []
 
 
-def test_the_readme_lists_each_open_case():
-    assert written_list() in (ROOT / "README.md").read_text(), "run scripts/known_issues.py"
+def test_the_known_issues_list_each_open_case():
+    for page, text in written_lists().items():
+        assert text in page.read_text(), "run scripts/known_issues.py"
