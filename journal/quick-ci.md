@@ -61,3 +61,11 @@ that were updated by heads. Both were wrong: the logs showed that the job had en
 The case's links carry 1 Mbit/s and are full of second copies, so the leader sometimes finds an origin slow and does without it. The base has no mirror yet, so the ranges that only that node holds
 cannot be updated. That is as designed, but the case counted only the log lines of updates. It now counts both kinds, with the same trigger, limits and verdict.
 It then held in 100 runs of 100, five of which had a range that was never updated. On 0.6.0 it still shows its bug.
+
+## A tier of three minutes
+
+Each folder's unit tests were one process, so the stage took as long as its longest folders: 108 s for `cluster` and 106 s for the simulations, on 20 shared cores. With a process for each test it took 32 s.
+That also ends the simulations' one limit of 600 s, which they had passed under load.
+
+The cases were in folders named for their testers' themes, such as `operator` and `history`. They were dealt to parts of the system by the words in their names, so a few lie in a neighbouring part.
+`scripts/test --quick PART` runs the unit tests beside that part's cases of up to 100 s.
