@@ -1,5 +1,7 @@
 #include "leader/leader.h"
 
+#include <pthread.h>
+
 #include "base/clock.h"
 #include "base/log.h"
 
@@ -47,6 +49,7 @@ void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call)
 }
 
 void Leader::run() {
+  ::pthread_setname_np(::pthread_self(), "leader");
   try {
     while (running_) {
       machine_.mailbox().wait(std::chrono::milliseconds(kLeaderTickMs));
