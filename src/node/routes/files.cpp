@@ -4,6 +4,7 @@
 #include "node/node.h"
 #include "node/owner/restoring.h"
 #include "node/uploads/file_service.h"
+#include "protocol/segment_names.h"
 
 namespace prefixsort {
 
@@ -41,6 +42,9 @@ bool Node::route_file_command(const Call& call, const std::shared_ptr<const pb::
       return true;
     case pb::Request::kCheckFiles:
       answer_on(copies_, call, [=, this] { check_files(context_, request->check_files()); });
+      return true;
+    case pb::Request::kListDoubts:
+      answer_on(copies_, call, [this] { return pack_names(context_.store.doubts()); });
       return true;
     case pb::Request::kClaimFile:
       answer_on(syncing_, call, [=, this] { claim_file(context_, request->claim_file()); });

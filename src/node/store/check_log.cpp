@@ -87,6 +87,7 @@ void CheckLog::load() {
        entry = entry.subspan(kEntryWords)) {
     const FileKey file(entry[0], static_cast<pb::Kind>(entry[1]), entry[2], entry[3]);
     entries_[file] = {saved_ms - static_cast<int64_t>(entry[4]), entry[5]};
+    oldest_ms_ = std::min(oldest_ms_, entries_[file].at_ms);
   }
 }
 
@@ -113,6 +114,7 @@ void CheckLog::save(const Path& draft) {
 void CheckLog::note_check(const FileKey& file, InodeStatus status) {
   const std::lock_guard lock(mutex_);
   entries_[file] = {now_ms(), status.hash};
+  oldest_ms_ = std::min(oldest_ms_, entries_[file].at_ms);
   has_changed_ = true;
 }
 
@@ -133,6 +135,11 @@ bool CheckLog::vouches_for(const FileKey& file, InodeStatus status) {
          now_ms() - found->second.at_ms < hastened(kLongestCheckPeriodMs);
 }
 
+bool CheckLog::has_overdue() {
+  const std::lock_guard lock(mutex_);
+  return oldest_ms_ <= now_ms() - hastened(kLongestCheckPeriodMs);
+}
+
 int64_t CheckLog::age_ms(const FileKey& file, std::span<const Path> paths) {
   std::unique_lock lock(mutex_);
   if (!entries_.contains(file)) {
@@ -150,6 +157,10 @@ void CheckLog::keep_only(std::span<const FileKey> sorted_files) {
     return !std::ranges::binary_search(sorted_files, entry.first);
   };
   if (erase_if(entries_, is_gone) > 0) has_changed_ = true;
+  oldest_ms_ = INT64_MAX;
+  for (const auto& [file, entry] : entries_) {
+    if (entry.passed_as != 0) oldest_ms_ = std::min(oldest_ms_, entry.at_ms);
+  }
 }
 
 }  // namespace prefixsort

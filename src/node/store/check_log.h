@@ -41,6 +41,8 @@ class CheckLog {
   void note_rename(const FileKey& file, InodeStatus before, InodeStatus after);
   // Whether it passed with this status, and is not overdue.
   bool vouches_for(const FileKey& file, InodeStatus status);
+  // False only if no file is.
+  bool has_overdue();
   // Since its last check, or else since it was written.
   int64_t age_ms(const FileKey& file, std::span<const Path> paths);
   void keep_only(std::span<const FileKey> sorted_files);
@@ -59,6 +61,7 @@ class CheckLog {
   const Clocks clocks_;
   std::mutex mutex_;  // never held across the disk
   boost::unordered_flat_map<FileKey, Entry> entries_;
+  int64_t oldest_ms_ = INT64_MAX;  // no check that a file has passed is older
   int64_t wall_lead_ms_ = INT64_MIN;
   bool has_changed_ = false;
 };

@@ -14,6 +14,7 @@
 #include "exchange/origin/source_runs.h"
 #include "node/store/check_log.h"
 #include "node/store/disk_health.h"
+#include "node/store/folder_watch.h"
 #include "node/store/scrub_pace.h"
 #include "node/store/stored_file.h"
 #include "protocol/ids.h"
@@ -114,6 +115,8 @@ class Store {
   // Scrubs the file and all that it rests on. Throws kCorrupt for damage, and kMissing if it is not listed.
   // With `by_age`, it skips those that have passed before, and are neither changed nor overdue.
   void check(const pb::FileName& name, bool by_age = false);
+  // The listed segments for which that would read anything. It looks only at files that have come or changed.
+  std::vector<pb::FileName> doubts();
   // For the scrubber: all files, under keys that outlast a change of their listed names.
   std::vector<AgedFile> survey_checks();
   bool passes_scrub(const FileKey& key);
@@ -202,6 +205,8 @@ class Store {
   std::optional<Error> scrub(const FileKey& key);  // returns its damage
   std::optional<Stored> lowest_unproven(const pb::FileName& name) const;
   void prove_layer(const Stored& delta);
+  void gather_doubts();
+  bool is_in_doubt(const FileKey& key);
   void give_up(const pb::FileName& source, std::string_view event, const Error& error);
 
   // These need any one of the three mutexes.
@@ -237,6 +242,9 @@ class Store {
   DiskHealth disk_;
   mutable CheckLog checks_;
   std::atomic<int64_t> oldest_check_ms_ = steady_ms();
+  std::mutex doubting_;  // guards the next two
+  FolderWatch watch_{data_};
+  std::set<FileKey> doubted_;
   std::mutex proving_;
   std::mutex changing_;                // held through each change, with its syncs
   mutable std::shared_mutex opening_;  // keeps files from coming, going or moving while a reader opens them
