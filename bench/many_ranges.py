@@ -1,11 +1,13 @@
 """What small changes, a night, an election and a repair cost on a table of very many ranges.
 
-The table is small, but is cut as finely as a huge one, so it has as many ranges, files and versions. The first
-program builds it, and each program then gets a copy of its folders. Every table and its D are checked.
+The table is small, but is cut as finely as a huge one, so it has as many ranges, files and versions. The
+first program builds it, and each then gets a copy of its folders. Every table and its D are checked.
 """
 
 import argparse
+import contextlib
 import json
+import math
 import os
 import shutil
 import signal
@@ -29,15 +31,17 @@ BALLAST_KEY_BYTES = 64 << 10
 STEPS = ["add", "remove", "prefix", "night", "election", "repair"]
 
 
-def thread_seconds(pids: list[int], name: str = "") -> float:
-    """The CPU time of all threads, or of those with this name."""
+def process_seconds(pids: list[int]) -> float:
+    """Their CPU time, by the clocks that clock_getcpuclockid(3) would name."""
+    return sum(time.clock_gettime((~pid << 3) | 2) for pid in pids)
+
+
+def thread_seconds(pids: list[int], name: str) -> float:
     total_ns = 0
     for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").glob("*")):
-        try:
-            if name in ("", (task / "comm").read_text().strip()):
+        with contextlib.suppress(OSError):  # it has ended
+            if (task / "comm").read_text().strip() == name:
                 total_ns += int((task / "schedstat").read_text().split()[0])
-        except OSError:
-            continue  # it has ended
     return total_ns / 1e9
 
 
@@ -64,13 +68,14 @@ class Table:
                 return
 
     def cost(self, action: Callable[[], None]) -> list[float]:
-        """Seconds; and CPU seconds of all nodes until then, and of the leader's thread until it is at rest."""
+        """Seconds; and CPU seconds of all nodes until then, and of the leader's thread until it rests."""
         pids = self.product.pids
-        before = time.monotonic(), thread_seconds(pids), thread_seconds(pids, "leader")
+        before = time.monotonic(), process_seconds(pids), thread_seconds(pids, "leader")
         action()
-        seconds, cpu = time.monotonic() - before[0], thread_seconds(pids) - before[1]
+        seconds, cpu = time.monotonic() - before[0], process_seconds(pids) - before[1]
         self.await_rest()
-        return [seconds, cpu, thread_seconds(pids, "leader") - before[2]]
+        leading = thread_seconds(pids, "leader") - before[2]
+        return [seconds, cpu, leading if leading >= 0 else math.nan]  # the leader has changed
 
     def add_line(self, number: int) -> None:
         (path := self.inputs / "line").write_text(f"{self.sample[number * 7919 % len(self.sample)]}/new\n")
@@ -115,14 +120,14 @@ class Table:
         status = self.product.ask("cluster", "status", "--json")
         pid = next(node["pid"] for node in status["nodes"] if node["name"] == status["leader"])
         others = [other for other in self.product.pids if other != pid]
-        began, cpu = time.monotonic(), thread_seconds(others)
+        began, cpu = time.monotonic(), process_seconds(others)
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not Path(f"/proc/{pid}/exe").exists(), "the leader to end")
         time.sleep(0.3)  # its other threads may still hold the folder's lock
         self.start()
         self.add_line(1000 + number)
         pids = self.product.pids
-        cost = [time.monotonic() - began, thread_seconds(pids) - cpu, thread_seconds(pids, "leader")]
+        cost = [time.monotonic() - began, process_seconds(pids) - cpu, thread_seconds(pids, "leader")]
         self.given += summarize([["cat", self.inputs / "line"]])
         self.await_rest()
         return cost

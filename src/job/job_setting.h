@@ -80,6 +80,11 @@ struct JobSetting {
   // If it does, the runs are no copy, and so are not synced.
   bool may_use_base() const { return plan ? plan->uses_base() : base.has_value(); }
   bool extends_base() const { return prefixsort::extends_base(record, input); }
+  // In place of naming the copies in its gaps. Most nodes hold nothing of a table with fewer ranges.
+  bool asks_for_doubts() const {
+    return record.spec().merge() && plan && plan->has_gaps() && base &&
+           base->version.items() >= record.nodes();
+  }
   bool has_removals() const { return !record.spec().removals_digest().empty() || record.has_takedowns(); }
   bool removes_from_base() const { return extends_base() && has_new_removals(); }
   // That the base's keys have not had already.

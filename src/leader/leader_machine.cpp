@@ -281,9 +281,9 @@ pb::BaseFiles LeaderMachine::offer_base_files(const pb::JobSpec& spec) {
 pb::TableView LeaderMachine::open_table(const pb::OpenTable& request) {
   const std::optional<Stamp> stamp = context_.records.term().shown();
   if (!stamp) fail(Fault::kStale, "a write to the catalogue is taking long");
-  const auto make = [&] { return view_table(context_, tables_, request); };
-  return request.has_held_outline() ? outlines_.get(request, *stamp, context_.host.steady_ms(), make)
-                                    : make();
+  if (!request.has_held_outline()) return view_table(context_, tables_, request);
+  return outlines_.get(request, *stamp, context_.host.steady_ms(),
+                       [&](GroupSums& known) { return view_table(context_, tables_, request, &known); });
 }
 
 void LeaderMachine::pin(uint64_t job) {

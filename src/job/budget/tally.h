@@ -2,7 +2,7 @@
 
 #include "exchange/planning/key_list.h"
 #include "job/budget/plan_budget.h"
-#include "job/copies/manifest.h"
+#include "job/copies/stored_version.h"
 #include "job/job_files.h"
 
 namespace prefixsort {
@@ -13,7 +13,7 @@ constexpr uint64_t sort_bound(uint64_t prefix_sum, uint64_t nodes) {
 }
 
 struct Tally {
-  pb::Manifest manifest;  // the lines of the ranges that had a winner
+  pb::Manifest manifest;  // the lines of the ranges that had a winner, or were dropped
   pb::Report report;      // only the figures of the keys
 };
 
@@ -21,7 +21,11 @@ struct TallyBase {
   Totals totals;
   bool is_input = false;
   std::map<uint32_t, pb::FileName> shared_segments;  // by range
-  const Manifest* manifest = nullptr;  // for the ranges whose winner is 0, which stay as they are
+  // If the plan has gaps, whose winners are 0: the base, its ranges in each of the plan's, and the dropped
+  // gaps.
+  const StoredVersion* version = nullptr;
+  std::vector<RangeSpan> spans{};
+  Ids dropped{};
 };
 
 // Adds up the winning attempts, one for each range in order. Throws unless their keys are exactly the

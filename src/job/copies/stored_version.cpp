@@ -5,18 +5,9 @@
 namespace prefixsort {
 
 Totals StoredVersion::totals() const {
-  Totals all;
-  for (int number = 0; number < manifest.ranges_size(); ++number) all += to_totals(range(number).kept());
+  Totals all = manifest.sums().kept;
   for (const pb::Chunk& chunk : dataset.chunks()) all += to_totals(chunk.totals());
   return all;
-}
-
-void StoredVersion::add_up() {
-  sum = totals();
-  first_parts.assign(1, 0);
-  first_parts.reserve(manifest.ranges_size() + 1);
-  for (int number = 0; number < manifest.ranges_size(); ++number)
-    first_parts.push_back(first_parts.back() + range(number).parts());
 }
 
 FileKey StoredVersion::key(size_t item) const {

@@ -17,11 +17,9 @@ struct StoredVersion {
   // Of its own job, and of the earlier ones whose segments it shares.
   std::unordered_map<uint64_t, const JobFiles*> files;
 
-  // Set by `add_up`, so that a reader costs no pass over the ranges.
-  Totals sum{};
-  std::vector<uint64_t> first_parts{};  // of each range, and then the number of all parts
+  Totals sum{};  // set by `add_up`, so that a reader of a dataset costs no pass over its chunks
 
-  void add_up();
+  void add_up() { sum = totals(); }
   Totals totals() const;
   bool is_table() const { return record.has_spec() && !is_upload; }
   const pb::Manifest::Range& range(size_t number) const { return manifest.ranges(number); }

@@ -5,8 +5,30 @@
 
 namespace prefixsort {
 
-std::vector<std::optional<Base::Overlap>> Base::overlaps(const KeyList& splitters) const {
+RangeSpan Base::span(const KeyList& splitters, size_t range) const {
+  const Bounds bounds = Bounds::of_range(splitters, range);
+  const auto [first, last] = version.splitters.ranges_within(bounds.from, bounds.to);
+  return {first, last + 1};
+}
+
+std::vector<RangeSpan> Base::spans(const KeyList& splitters) const {
+  std::vector<RangeSpan> found;
+  for (size_t range = 0; range <= splitters.size(); ++range) found.push_back(span(splitters, range));
+  return found;
+}
+
+std::vector<std::optional<Base::Overlap>> Base::overlaps(const pb::Plan& tonight) const {
+  const KeyList splitters(tonight.splitters());
   std::vector<std::optional<Overlap>> found(splitters.size() + 1);
+  if (tonight.has_gaps()) {
+    const Ids gaps = to_ids(tonight.gaps());
+    for (size_t range = 0; range < found.size(); ++range) {
+      if (std::ranges::binary_search(gaps, range)) continue;
+      const uint32_t same = span(splitters, range).begin;
+      if (version.range(same).parts() > 0) found[range] = {same, true, {same}};
+    }
+    return found;
+  }
   const KeyList& old = version.splitters;
   KeyList::Cursor bound(old);
   bool has_bound = bound.next();

@@ -8,10 +8,14 @@
 
 namespace prefixsort {
 
+// A key that shares under two bytes with the one before it earns the planner nothing, and the base's slices
+// may run into debt as a source's do.
+constexpr uint64_t kBaseDebtBytes = 512 << 10;
+
 // The version that a job builds on.
 struct Base {
   StoredVersion version;
-  pb::Plan plan;
+  std::function<pb::Plan()> load_plan;
   uint64_t prefix_sum = 0;  // its keys' D is at least this
   uint64_t copy_bytes = 0;  // on disk, of one copy of each range
   std::function<pb::DiskRefusal()> refusal = [] { return pb::DiskRefusal(); };  // of its mirror
@@ -22,6 +26,12 @@ struct Base {
   const FileIndex* files = nullptr;
   // The node that a holder's copy of the segment is moving to, or kNoNode. See job/copies/rebalancer.h.
   std::function<NodeId(NodeId, const pb::FileName&)> heir_of = [](NodeId, const auto&) { return kNoNode; };
+  // Whether every range is known to be on two machines. It takes no pass over them.
+  std::function<bool()> is_mirrored = [] { return false; };
+  mutable std::optional<pb::Plan> loaded_plan{};
+
+  // With a range for each of the version's. A merge of few keys never asks for it.
+  const pb::Plan& plan() const { return loaded_plan ? *loaded_plan : loaded_plan.emplace(load_plan()); }
 
   // The ranges with keys that a range of tonight's overlaps. There is one, unless the plan joins them.
   struct Overlap {
@@ -32,8 +42,11 @@ struct Base {
     // Each holder serves its segments as one slice.
     uint32_t most_slices(size_t nodes) const { return static_cast<uint32_t>(std::min(all.size(), nodes)); }
   };
-  // For each of tonight's ranges.
-  std::vector<std::optional<Overlap>> overlaps(const KeyList& splitters) const;
+  // For each of tonight's ranges. A gap has none.
+  std::vector<std::optional<Overlap>> overlaps(const pb::Plan& tonight) const;
+  // For a plan with gaps, whose splitters are some of the base's: the base's ranges in each of its own.
+  std::vector<RangeSpan> spans(const KeyList& splitters) const;
+  RangeSpan span(const KeyList& splitters, size_t range) const;
   // Whether two machines have the range, so that the new version may take it over as it is held now.
   bool may_share(size_t range, const World& world) const;
   // Whether the node is being drained, but has the range's only other copy. That is a sound one, so an append

@@ -13,8 +13,8 @@ bool has_all_hashes(const JobSetting& job, const Base& base) {
 
 // If new keys flooded a range last night, they are likely to again.
 bool was_flooded(const Base& base) {
-  const Ids updates = to_ids(base.plan.updates());
-  for (int range = 0; range < base.plan.weights_size() && base.plan.uses_base(); ++range) {
+  const Ids updates = to_ids(base.plan().updates());
+  for (int range = 0; range < base.plan().weights_size() && base.plan().uses_base(); ++range) {
     if (base.version.range(range).parts() > 0 && !std::ranges::binary_search(updates, range)) return true;
   }
   return false;
@@ -56,7 +56,7 @@ bool accept_sifted(const JobSetting& job, SourceSet& source_set) {
   Sizing sizing = size_job(source_set, job.shape());
   sizing.training.set_max_bytes(0);
   return source_set.front_coded_bytes + source_set.dropped_list_bytes <= source_set.prefix_credit &&
-         plan_cost_bytes(source_set, job.shape(), job.base->plan) <=
+         plan_cost_bytes(source_set, job.shape(), job.base->plan()) <=
              bytes_for_ranges(source_set, job.shape(), sizing);
 }
 

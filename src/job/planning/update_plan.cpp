@@ -25,14 +25,6 @@ constexpr double kSplitPerAddedByte = 4;
 constexpr uint64_t kEnoughRangesPerNode = 2;
 constexpr double kMostDealtBytes = 16 << 20;
 
-// One range of the base tonight. Sizes are front-coded bytes, by estimate.
-struct Drift {
-  double before = 0;
-  double input = 0;  // of the sources
-  double added = 0;
-  double size = 0;
-};
-
 // It takes a pass over the sample.
 double bytes_per_sample_of(const Night& night) {
   return static_cast<double>(night.source_set.front_coded_bytes) /
@@ -52,11 +44,11 @@ void for_each_sample(const Night& night, const auto& visit) {
 
 std::vector<Drift> measure_drift(const Night& night) {
   const StoredVersion& base = night.base.version;
-  const auto& weights = night.base.plan.weights();
+  const auto& weights = night.base.plan().weights();
   const auto input_bytes = static_cast<double>(night.source_set.front_coded_bytes);
   const auto base_keys = static_cast<double>(base.totals().keys);
   const auto input_keys = static_cast<double>(night.source_set.input.totals().keys());
-  auto base_bytes = static_cast<double>(night.base.plan.front_coded_bytes());
+  auto base_bytes = static_cast<double>(night.base.plan().front_coded_bytes());
   if (base_bytes == 0) base_bytes = kFrontCodedShare * static_cast<double>(base.totals().bytes);
   if (!night.extends_base) base_bytes = input_bytes * base_keys / std::max(input_keys, 1.0);
   const double bytes_per_weight = base_bytes / std::reduce(weights.begin(), weights.end(), 0.0);
@@ -85,12 +77,6 @@ struct Cut {
 // The sources have only keys to add, and so the job cannot start from scratch.
 bool only_adds(const Night& night) { return night.extends_base && !night.source_set.is_sifted(); }
 
-// The mean size of a range.
-struct Grain {
-  double wanted_bytes = 0;  // tonight
-  double usual_bytes = 0;   // on a first night
-};
-
 // Every node holds a plan's splitters, and the leader has several copies.
 uint64_t room_for_splitters(const KeyList& splitters, ClusterShape cluster) {
   const uint64_t most_bytes = std::min<uint64_t>(cluster.memory_bytes / 64, 16 << 20);
@@ -103,10 +89,7 @@ class RangeCutter {
       : night_(night),
         deals_pieces_(only_adds(night) && night.base.version.items() < kEnoughRangesPerNode * cluster.nodes),
         mean_bytes_(grain.wanted_bytes),
-        usual_bytes_(grain.usual_bytes),
-        outsize_bytes_(kMostOverMean * all.size /
-                       static_cast<double>(night.base.version.splitters.size() + 1)),
-        splittable_bytes_(kSplitPerAddedByte * all.added),
+        rule_(night, grain, all),
         splitter_room_bytes_(room_for_splitters(night.base.version.splitters, cluster)),
         sample_(night.sample),
         has_sample_(sample_.next()) {}
@@ -114,12 +97,8 @@ class RangeCutter {
   // For each range in turn.
   void add(size_t range, const Drift& drift) {
     const bool empty = night_.base.version.range(range).parts() == 0;
-    const bool flooded = drift.added > std::max(drift.before, mean_bytes_);
-    // Each split lowers the mean, so without a floor a table that grows in one place would crumble.
-    const bool is_outsize = drift.input > 0 && drift.size > std::max(outsize_bytes_, usual_bytes_ / 2);
-    const bool cut =
-        flooded || is_outsize || (splittable_bytes_ > 0 && drift.size > kMostOverMean * mean_bytes_);
-    if (cut) splittable_bytes_ -= drift.size;
+    const bool flooded = rule_.is_flooded(drift);
+    const bool cut = rule_.cuts(drift);
     const bool moves = flooded || (cut && deals_pieces_ && drift.size < kMostDealtBytes);
     // An empty range joins the one before it. One at the start joins the one after it.
     if (range > 0 && (cut || (!empty && has_keys_))) start_range(bound_.entry().key);
@@ -179,7 +158,6 @@ class RangeCutter {
   }
 
   void end_range() {
-    constexpr double kMeanWeight = 100;
     if (only_adds(night_)) {
       plan_.add_base_credits(credit_);
       base_slices_ += has_base_ ? 1 : 0;
@@ -187,8 +165,7 @@ class RangeCutter {
     }
     if (std::exchange(updates_, false)) updated_.push_back(plan_.weights_size());
     plan_.set_front_coded_bytes(plan_.front_coded_bytes() + static_cast<uint64_t>(size_));
-    plan_.add_weights(
-        static_cast<uint32_t>(std::min(kMeanWeight * std::exchange(size_, 0) / mean_bytes_, 1e9)) + 1);
+    plan_.add_weights(rule_.weight_of(std::exchange(size_, 0)));
     has_keys_ = has_base_ = false;
     credit_ = 0;
   }
@@ -196,9 +173,7 @@ class RangeCutter {
   const Night& night_;
   bool deals_pieces_;
   double mean_bytes_;  // that is wanted
-  double usual_bytes_;
-  double outsize_bytes_;
-  double splittable_bytes_;
+  CutRule rule_;
   uint64_t splitter_room_bytes_;
   double bytes_per_sample_ = bytes_per_sample_of(night_);
   KeyList::Cursor bound_{night_.base.version.splitters};
@@ -309,54 +284,60 @@ uint64_t joined_names_bytes(const Base& base, const pb::Plan& plan, uint64_t nod
   return 2 * (packed.ByteSizeLong() + (kFileNameBytes * stems));
 }
 
-void leave_gaps(pb::Plan& plan, const Night& night, const pb::Layout& layout, const World& world) {
-  const StoredVersion& base = night.base.version;
-  if (plan.splitters() != night.base.plan.splitters() || plan.joins_base() || !night.base_credits.empty() ||
-      layout.part_bytes() != base.record.spec().layout().part_bytes())
-    return;
-  std::vector<bool> is_touched(base.items());
-  is_touched[0] = night.sample.size() == 0;  // only an attempt vouches for the input
-  for_each_sample(night, [&](size_t range, const Entry&) { is_touched[range] = true; });
+Grain grain_for(const Night& night, const Drift& all, ClusterShape cluster) {
+  const double total_bytes = 1 + all.size;
+  return {
+      total_bytes / static_cast<double>(wanted_tonight(night, static_cast<uint64_t>(total_bytes), cluster)),
+      total_bytes / static_cast<double>(usual_ranges(night, static_cast<uint64_t>(total_bytes), cluster))};
+}
 
-  const Ids all_updates = to_ids(plan.updates());
-  const auto all_weights = std::exchange(*plan.mutable_weights(), {});
-  KeyList splitters;
-  Ids updates;
-  Ids gaps;
-  for (int range = 0; range < all_weights.size(); ++range) {
-    const pb::Manifest::Range& line = base.range(range);
-    const bool stays = !is_touched[range] && line.parts() > 0 && line.has_prefix_sum() &&
-                       (!layout.unique() || line.distinct_keys() == line.kept().keys()) &&
-                       night.base.may_share(range, world);
-    const uint64_t number = plan.weights_size();
-    if (stays && !gaps.empty() && gaps.back() + 1 == number) continue;
-    if (range > 0) splitters.add(base.splitters.key(range - 1), 0);
-    plan.add_weights(stays ? 1 : all_weights[range]);
-    if (stays) gaps.push_back(number);
-    if (!stays && std::ranges::binary_search(all_updates, range)) updates.push_back(number);
-  }
-  if (gaps.empty()) return;
-  plan.set_splitters(splitters.stored());
-  plan.mutable_base_credits()->Truncate(plan.weights_size());
-  *plan.mutable_updates() = to_id_set(updates);
-  *plan.mutable_gaps() = to_id_set(gaps);
+CutRule::CutRule(const Night& night, Grain grain, const Drift& all)
+    : grain_(grain),
+      outsize_bytes_(kMostOverMean * all.size / static_cast<double>(night.base.version.splitters.size() + 1)),
+      splittable_bytes_(kSplitPerAddedByte * all.added) {}
+
+bool CutRule::cuts(const Drift& range) {
+  // Each split lowers the mean, so without a floor a table that grows in one place would crumble.
+  const bool is_outsize = range.input > 0 && range.size > std::max(outsize_bytes_, grain_.usual_bytes / 2);
+  const bool cut = is_flooded(range) || is_outsize ||
+                   (splittable_bytes_ > 0 && range.size > kMostOverMean * grain_.wanted_bytes);
+  if (cut) splittable_bytes_ -= range.size;
+  return cut;
+}
+
+uint32_t CutRule::weight_of(double bytes) const {
+  constexpr double kMeanWeight = 100;
+  return static_cast<uint32_t>(std::min(kMeanWeight * bytes / grain_.wanted_bytes, 1e9)) + 1;
+}
+
+void price_changes(pb::Plan& plan, const Night& night, ClusterShape cluster) {
+  const double new_share = share_of_new_keys(night);
+  const uint64_t input_bytes = night.source_set.front_coded_bytes;
+  plan.set_changed_bytes(static_cast<uint64_t>(new_share * static_cast<double>(input_bytes)) +
+                         night.source_set.dropped_list_bytes);
+  // Changes that fit may be paid for by the credit, beyond the surplus. A plan that the base's holders had to
+  // prove needs that surplus.
+  const uint64_t credit = night.source_set.prefix_credit;
+  plan.set_changes_fit(only_adds(night) && night.base_credits.empty() &&
+                       input_bytes < credit / 2 + std::min(credit, night.base.prefix_sum));
+  plan.set_by_heads(only_adds(night) && !plan.changes_fit() && outweighs_bound(night, new_share, cluster));
+  plan.set_prefix_credit(credit);
 }
 
 Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
   constexpr const char* kTooSmall = "the job is too small to update it within the byte bound";
   const double new_share = share_of_new_keys(night);
-  const bool outweighs = outweighs_bound(night, new_share, cluster);
   if (!night.extends_base) {
     if (!night.new_share) return {.why_not = kTooSmall};
     if (new_share > kMostNewShare) return {.why_not = "most keys are new"};
-    if (outweighs) return {.why_not = "the new keys outweigh the byte bound"};
+    if (outweighs_bound(night, new_share, cluster))
+      return {.why_not = "the new keys outweigh the byte bound"};
   }
   const std::vector<Drift> drifts = measure_drift(night);
   Drift all;
   for (const Drift& drift : drifts) all = {.added = all.added + drift.added, .size = all.size + drift.size};
   const double total_bytes = 1 + all.size;
   const uint64_t wanted = wanted_tonight(night, static_cast<uint64_t>(total_bytes), cluster);
-  const uint64_t usual = usual_ranges(night, static_cast<uint64_t>(total_bytes), cluster);
   const uint64_t most_bytes = bytes_for_ranges(night.source_set, cluster, sizing);
   // Pieces are of the usual size, so a table that grows in one place gets only so many more for each
   // doubling.
@@ -366,7 +347,7 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
   pb::Plan plan;
   uint64_t cost_bytes = 0;
   bool affordable = false;
-  for (Grain grain{total_bytes / static_cast<double>(wanted), total_bytes / static_cast<double>(usual)};
+  for (Grain grain = grain_for(night, all, cluster);
        !affordable && (plan.weights().empty() || grain.usual_bytes < 4 * total_bytes);
        grain = {2 * grain.wanted_bytes, 2 * grain.usual_bytes}) {
     RangeCutter cutter(night, grain, all, cluster);
@@ -384,16 +365,7 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
     if (night.may_join) return {plan_joined(night, drifts, cluster, sizing)};
     return {.wanted_bytes = 2 * (cost_bytes + input_bytes)};
   }
-
-  plan.set_changed_bytes(static_cast<uint64_t>(new_share * static_cast<double>(input_bytes)) +
-                         night.source_set.dropped_list_bytes);
-  // Changes that fit may be paid for by the credit, beyond the surplus. A plan that the base's holders had to
-  // prove needs that surplus.
-  const uint64_t credit = night.source_set.prefix_credit;
-  plan.set_changes_fit(only_adds(night) && night.base_credits.empty() &&
-                       input_bytes < credit / 2 + std::min(credit, night.base.prefix_sum));
-  plan.set_by_heads(only_adds(night) && !plan.changes_fit() && outweighs);
-  plan.set_prefix_credit(credit);
+  price_changes(plan, night, cluster);
   return {plan};
 }
 

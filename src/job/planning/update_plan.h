@@ -31,9 +31,40 @@ struct Update {
 // joined to a neighbour. A merge that cannot afford the ranges joins others too, and sorts them anew.
 Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing);
 
-// For a plan that keeps all of the base's ranges, and a night whose sample has all of its keys: each stretch
-// of ranges that get none becomes one gap, which needs no attempt.
-void leave_gaps(pb::Plan& plan, const Night& night, const pb::Layout& layout, const World& world);
+// One range of the base tonight. Sizes are front-coded bytes, by estimate.
+struct Drift {
+  double before = 0;
+  double input = 0;  // of the sources
+  double added = 0;
+  double size = 0;
+};
+
+// The mean size of a range.
+struct Grain {
+  double wanted_bytes = 0;  // tonight
+  double usual_bytes = 0;   // on a first night
+};
+Grain grain_for(const Night& night, const Drift& all, ClusterShape cluster);
+
+// Which of the base's ranges a night cuts up.
+class CutRule {
+ public:
+  CutRule(const Night& night, Grain grain, const Drift& all);
+
+  bool is_flooded(const Drift& range) const {
+    return range.added > std::max(range.before, grain_.wanted_bytes);
+  }
+  bool cuts(const Drift& range);  // for each in turn
+  uint32_t weight_of(double bytes) const;
+
+ private:
+  Grain grain_;
+  double outsize_bytes_;
+  double splittable_bytes_;
+};
+
+// Says in the plan how the night's changes may travel within the bound.
+void price_changes(pb::Plan& plan, const Night& night, ClusterShape cluster);
 
 // What it costs to name the base's segments, if the plan joins them.
 uint64_t joined_names_bytes(const Base& base, const pb::Plan& plan, uint64_t nodes);

@@ -21,11 +21,12 @@ class UpdatePlanTest : public testing::Test {
   std::optional<pb::Plan> plan(double new_share = 0.02) {
     const auto splitters = std::make_shared<KeyList>();
     const auto lines = std::make_shared<pb::Manifest>();
-    Base base{{.shared_splitters = splitters}};
+    pb::Plan base_plan;
+    Base base{{.shared_splitters = splitters}, [&] { return base_plan; }};
     base.version.record.mutable_spec();
     base.copy_bytes = copy_bytes;
     base.prefix_sum = base_prefix_sum;
-    base.plan.set_front_coded_bytes(base_bytes);
+    base_plan.set_front_coded_bytes(base_bytes);
     KeyList sample;
     for (size_t range = 0; range < kRanges; ++range) {
       if (range > 0) splitters->add(key(range), 0);
@@ -33,10 +34,10 @@ class UpdatePlanTest : public testing::Test {
       entry.set_parts(held[range] > 0 ? 1 : 0);
       entry.mutable_kept()->set_keys(held[range]);
       entry.mutable_kept()->set_bytes(held[range] * kRangeBytes / kSamples);
-      base.plan.add_weights(static_cast<uint32_t>(held[range]) + 1);
+      base_plan.add_weights(static_cast<uint32_t>(held[range]) + 1);
       for (size_t number = 0; number < samples[range]; ++number) sample.add(key(range, number), 1);
     }
-    if (!weights.empty()) base.plan.mutable_weights()->Assign(weights.begin(), weights.end());
+    if (!weights.empty()) base_plan.mutable_weights()->Assign(weights.begin(), weights.end());
     base.version.manifest.add({0, lines});
     SourceSet sources;
     sources.front_coded_bytes = sample.total_count() * kRangeBytes / kSamples;
@@ -173,7 +174,8 @@ void expect_to_name(uint64_t segments_per_node) {
   constexpr uint64_t kNodes = 3;
   const auto splitters = std::make_shared<KeyList>();
   const auto lines = std::make_shared<pb::Manifest>();
-  Base base{{.shared_splitters = splitters}};
+  pb::Plan base_plan;
+  Base base{{.shared_splitters = splitters}, [&] { return base_plan; }};
   base.version.record.mutable_spec();
   base.version.record.set_id(uint64_t{1} << 47);
   for (uint64_t range = 0; range < segments_per_node * kNodes; ++range) {
@@ -181,7 +183,7 @@ void expect_to_name(uint64_t segments_per_node) {
     pb::Manifest::Range& entry = *lines->add_ranges();
     entry.set_parts(1);
     entry.set_attempt(attempt_id(5, range + 1));
-    base.plan.add_weights(1);
+    base_plan.add_weights(1);
   }
   base.version.manifest.add({0, lines});
   const SourceSet sources;

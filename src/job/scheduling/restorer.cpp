@@ -17,7 +17,7 @@ Restorer::Restorer(JobSetting& job, const pb::Plan& plan)
   if (ranges_.size() != splitters_.size() + 1) fail(Fault::kUsage, "a restore needs a span for each range");
   for (const pb::BackupSpan& span : spans_.spans()) totals_ += to_totals(span.totals());
   if (!job.base) return;
-  for (size_t number = 0; const auto& overlap : job.base->overlaps(splitters_)) {
+  for (size_t number = 0; const auto& overlap : job.base->overlaps(plan)) {
     if (overlap && overlap->all.size() == 1) {
       const bool same_parts =
           job.base->version.record.spec().layout().part_bytes() == job.record.spec().layout().part_bytes();

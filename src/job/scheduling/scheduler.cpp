@@ -34,10 +34,11 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     ranges_[number].weight = plan.weights().at(number);
   if (plan.uses_base()) {
     invariant(job.base.has_value(), "a job's base outlives it");
-    const auto overlaps = job.base->overlaps(splitters_);
+    const auto overlaps = job.base->overlaps(plan);
     for (size_t number = 0; number < ranges_.size(); ++number) ranges_[number].base = overlaps[number];
     for (const uint64_t number : to_ids(plan.updates())) ranges_.at(number).updates = true;
     for (const uint64_t number : to_ids(plan.gaps())) ranges_.at(number).is_gap = true;
+    for (const uint64_t number : to_ids(plan.dropped())) ranges_.at(number).is_dropped = true;
     for (Range& range : ranges_) range.by_heads = plan.by_heads();
     base_keys_ = job.base->version.totals().keys;
   }
@@ -90,7 +91,7 @@ Ids Scheduler::winners() const {
   Ids attempts;
   for (const Range& range : ranges_) {
     invariant(range.is_safe, "every range is safe at the commit");
-    attempts.insert(attempts.end(), range.is_gap && range.base ? range.base->all.size() : 1, range.winner);
+    attempts.push_back(range.winner);
   }
   return attempts;
 }

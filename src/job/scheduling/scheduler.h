@@ -39,7 +39,7 @@ class Scheduler {
   bool all_safe() const { return safe_ranges_ == ranges_.size() && unchecked_.empty(); }
   // The sources that the commit waits for.
   size_t unsynced_sources() const;
-  Ids winners() const;  // for each range of the new version; 0 for those in gaps
+  Ids winners() const;  // for each range of the plan; 0 for a gap
   // For each range whose keys have not changed, the base's segment, which the new version shares.
   std::map<uint32_t, pb::FileName> shared_segments() const;
   const KeyList& splitters() const { return splitters_; }
@@ -76,6 +76,7 @@ class Scheduler {
     bool by_heads = false;  // see scheduler_updates.cpp
     std::optional<Base::Overlap> base;
     bool is_gap = false;
+    bool is_dropped = false;
     bool is_safe = false;
     unsigned failed_recoveries = 0;
     int64_t recovery_due_ms = 0;
@@ -116,6 +117,7 @@ class Scheduler {
   bool base_needs_review() const;
   void start_checks();
   void review_gap(uint32_t number);
+  std::vector<uint32_t> ranges_kept_by(uint32_t gap) const;
   void fail_if_base_is_lost(uint32_t base_range);
   bool awaits_base_copy(const Range& range);
   NodeId delta_target(uint32_t number, NodeId owner);

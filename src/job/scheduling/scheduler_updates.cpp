@@ -101,17 +101,17 @@ bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
 void Scheduler::check_base(uint32_t number) {
   const Range& range = ranges_[number];
   unchecked_.erase(number);
-  if (!range.base || !job_.base) return;
+  if (!job_.base || (range.is_gap ? job_.asks_for_doubts() : !range.base)) return;
   const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata.has_parent();
   if (!range.updates && !is_delta && !range.is_gap) return;
   const auto require = [&](NodeId node, uint32_t at, const auto& name) {
     const bool counts = job_.world.keeps(node) || job_.base->is_leaving_holder(node, at, job_.world);
     if (counts && !checks_.require(node, name)) unchecked_.insert(number);
   };
-  for (const uint32_t at : range.base->all) {
+  for (const uint32_t at : range.base ? range.base->all : ranges_kept_by(number)) {
     for (const NodeId node : job_.base->version.holders(at)) require(node, at, job_.base->version.key(at));
   }
-  if (!is_delta || is_unchanged(number, range.winner)) return;
+  if (!range.base || !is_delta || is_unchanged(number, range.winner)) return;
   // There the base is left only as a layer, which is checked with its delta.
   for (const NodeId node : job_.files.attempts.at(range.winner).copies) {
     if (std::ranges::count(base_holders(number), node) == 0)
@@ -145,13 +145,23 @@ bool Scheduler::base_needs_review() const {
          job_.base->version.files_version() != reviewed_base_version_;
 }
 
+// The base's, which have keys.
+std::vector<uint32_t> Scheduler::ranges_kept_by(uint32_t gap) const {
+  std::vector<uint32_t> kept;
+  if (!job_.base || ranges_[gap].is_dropped) return kept;
+  for (auto [at, end] = job_.base->span(splitters_, gap); at < end; ++at) {
+    if (job_.base->version.range(at).parts() > 0) kept.push_back(at);
+  }
+  return kept;
+}
+
 // A gap is as safe as the base's copies of its ranges, which the base's own repairs see to.
 void Scheduler::review_gap(uint32_t number) {
   Range& gap = ranges_[number];
-  invariant(gap.base && job_.base, "a gap has ranges of the base");
+  invariant(job_.base.has_value(), "a gap has ranges of the base");
   bool safe = true;
   gaps_away_.erase(number);
-  for (const uint32_t at : gap.base->all) {
+  for (const uint32_t at : job_.base->is_mirrored() ? std::vector<uint32_t>() : ranges_kept_by(number)) {
     if (job_.base->may_share(at, job_.world)) continue;
     safe = false;
     if (job_.base->first_holder(at, job_.world) != kNoNode) continue;
@@ -215,8 +225,8 @@ std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
   std::map<uint32_t, pb::FileName> segments;
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     const std::optional<Base::Overlap>& base = ranges_[number].base;
-    if (base && job_.base && !ranges_[number].is_gap && is_unchanged(number, ranges_[number].winner))
-      segments[plan_.has_gaps() ? base->range : number] = job_.base->version.file(base->range);
+    if (base && job_.base && is_unchanged(number, ranges_[number].winner))
+      segments[number] = job_.base->version.file(base->range);
   }
   return segments;
 }

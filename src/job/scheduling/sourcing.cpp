@@ -115,7 +115,7 @@ bool Sourcing::join_sources(const Ids& sources) {
   if (!job_.base || job_.extends_base() || job_.plan) return false;
   if (first_joined_source_ == 0) {
     const SourceSet found = line_up(sources);
-    if (plan_cost_bytes(found, job_.shape(), job_.base->plan) <=
+    if (plan_cost_bytes(found, job_.shape(), job_.base->plan()) <=
         bytes_for_ranges(found, job_.shape(), size_job(found, job_.shape())))
       return false;
     std::map<NodeId, Ids> shares;

@@ -56,6 +56,7 @@ void JobRun::go_on() {
     planner_.begin(*source_set);
   }
   if (job_.failure.empty() && planner_.advance()) machine_.advance();
+  doubts_.advance();
   record_crashes();
   diary_.look();
   for (NodeCommand& command : std::exchange(job_.commands, {})) {
@@ -65,9 +66,9 @@ void JobRun::go_on() {
   const auto& scheduler = machine_.scheduler();
   if (phase_ == Phase::kConfirmed && !file_list_.collecting()) {
     phase_ = Phase::kRunning;
-    if (scheduler && machine_.can_commit()) commit(*scheduler);
+    if (scheduler && machine_.can_commit() && doubts_.are_settled()) commit(*scheduler);
     if (const auto& restorer = machine_.restorer(); restorer && machine_.can_commit()) commit(*restorer);
-  } else if (phase_ == Phase::kRunning && machine_.can_commit()) {
+  } else if (phase_ == Phase::kRunning && machine_.can_commit() && doubts_.are_settled()) {
     confirm();
   }
 }
@@ -182,17 +183,19 @@ void JobRun::commit(const auto& scheduler) {
   const Ids by_range = scheduler.winners();
   Ids winners = by_range;
   std::erase(winners, 0);
-  const StoredVersion* under_gaps = job_.base && job_.plan->has_gaps() ? &job_.base->version : nullptr;
   TallyBase base;
   if (job_.base && uses_base())
     base = {job_.base->version.totals(), job_.extends_base(), scheduler.shared_segments()};
-  if (under_gaps != nullptr) base.manifest = &under_gaps->manifest;
+  if (job_.base && job_.plan->has_gaps()) {
+    base.version = &job_.base->version;
+    base.spans = job_.base->spans(scheduler.splitters());
+    base.dropped = to_ids(job_.plan->dropped());
+  }
   MatchCount matches(job_.chunks, job_.files, report_, winners);
   const auto base_files = job_.extends_base() ? job_.base_files() : std::nullopt;
   if (base_files && !record_.spec().merge()) matches.add_reused(*base_files);
   matches.check();
-  Tally result = tally(job_.files, by_range,
-                       under_gaps != nullptr ? under_gaps->splitters : scheduler.splitters(), base);
+  Tally result = tally(job_.files, by_range, scheduler.splitters(), base);
   report_.set_prefix_sum(result.report.prefix_sum());
   check_guards(result.report.kept().keys());
   // The right to append must not remove a copy.

@@ -4,6 +4,7 @@
 
 #include "job/job_machine.h"
 #include "leader/jobs/job_diary.h"
+#include "leader/planning/base_doubts.h"
 #include "leader/planning/file_list_builder.h"
 #include "leader/planning/input_survey.h"
 #include "leader/planning/planner.h"
@@ -62,6 +63,7 @@ class JobRun {
   InputSurvey survey_{job_};
   JobMachine machine_{job_};
   Planner planner_{job_};
+  BaseDoubts doubts_{job_};
   FileListBuilder file_list_{job_};
   JobDiary diary_{job_, machine_};
   std::list<Asker> askers_;

@@ -113,7 +113,7 @@ void Planner::size_and_train(Draft& draft) {
   if (draft.with_base && job_.base) {
     // The base's ranges come first, since the job can do without a model but not without them.
     ClusterShape left = shape();
-    if (!job_.extends_base()) left.spent_bytes += plan_cost_bytes(draft.source_set, left, job_.base->plan);
+    if (!job_.extends_base()) left.spent_bytes += plan_cost_bytes(draft.source_set, left, job_.base->plan());
     training = size_change_model(draft.source_set, left, has_only_changes(job_, draft.source_set));
     // Writers would wait for a model of a group's own, and its small deltas are soon merged without it.
     constexpr uint64_t kLeastBytesForModel = 8 << 20;
@@ -196,10 +196,15 @@ void Planner::try_base(Draft& draft, const Base& base) {
   }
   if (draft.proof) night.base_credits = draft.proof->credits();
   night.may_join = draft.proof && draft.sizing.training.max_bytes() == 0;
-  Update update = plan_update(night, shape(), draft.sizing);
+  std::optional<GapPlan> gaps;
+  if (draft.few_keys && draft.few_keys->has_all() && !draft.proof)
+    gaps = plan_gaps(night, draft.few_keys->removed(), job_.record, shape(), draft.sizing);
+  Update update = gaps && !gaps->has_large_range ? Update() : plan_update(night, shape(), draft.sizing);
+  if (gaps && (!update.plan || update.plan->splitters() == base.plan().splitters())) {
+    job_.budget.charge(gaps->dropped_bytes);
+    update.plan = std::move(gaps->plan);
+  }
   draft.plan = std::move(update.plan);
-  if (draft.plan && draft.few_keys && draft.few_keys->has_all())
-    leave_gaps(*draft.plan, night, job_.record.spec().layout(), job_.world);
   if (draft.plan) return;
   if (update.wanted_bytes > 0) return find_funds(draft, base, update.wanted_bytes);
   job_.report.set_base_unused(update.why_not);

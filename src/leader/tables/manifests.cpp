@@ -4,6 +4,8 @@
 #include <ranges>
 #include <span>
 
+#include "base/checksum.h"
+
 namespace prefixsort {
 namespace {
 
@@ -20,7 +22,8 @@ std::shared_ptr<const Value> share(std::map<uint64_t, std::weak_ptr<const Value>
   std::shared_ptr<const Value> value = known[job].lock();
   if (value) return value;
   std::erase_if(known, [](const auto& entry) { return entry.second.expired(); });
-  known[job] = value = std::make_shared<const Value>(make());
+  value = make();
+  known[job] = value;
   return value;
 }
 
@@ -39,19 +42,23 @@ StoredVersion load_version(const Records& records, uint64_t job, SharedLayers* s
   SharedLayers none;
   if (shared == nullptr) shared = &none;
   auto own = std::make_shared<const pb::Manifest>(found_or_gone(records.get<pb::Manifest>("manifest", job)));
-  Manifest manifest;
+  std::shared_ptr<const Manifest> below;
   for (const uint64_t writer : own->layers()) {
-    manifest.add({writer, share(shared->lines, writer, [&] {
-                    pb::Manifest layer = found_or_gone(find_layer(records, writer));
-                    for (pb::Manifest::Range& line : *layer.mutable_ranges())
-                      line.set_job(line.job() != 0 ? line.job() : writer);
-                    return layer;
-                  })});
+    below = share(shared->stacks, writer, [&] {
+      auto layer = std::make_shared<pb::Manifest>(found_or_gone(find_layer(records, writer)));
+      for (pb::Manifest::Range& line : *layer->mutable_ranges())
+        line.set_job(line.job() != 0 ? line.job() : writer);
+      return std::make_shared<const Manifest>(below, Manifest::Layer{writer, std::move(layer)});
+    });
   }
-  manifest.add({job, std::move(own)});
+  Manifest manifest(std::move(below), {job, std::move(own)});
   const Manifest::Layer& first = manifest.layers().front();
-  auto splitters = share(shared->splitters, first.job,
-                         [&] { return KeyList(splitters_of(records, first.job, *first.lines)); });
+  auto splitters = share(shared->splitters, first.job, [&] {
+    const std::string stored = splitters_of(records, first.job, *first.lines);
+    const auto parse_them = [&] { return std::make_shared<const KeyList>(stored); };
+    const auto found = share(shared->equal_splitters, checksum(stored), parse_them);
+    return found->stored() == stored ? found : parse_them();
+  });
   return {records.job(job), std::move(manifest), std::move(splitters)};
 }
 
@@ -108,6 +115,7 @@ pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVe
   std::map<uint64_t, pb::Manifest::Range> taken;
   for (int at = 0; const uint64_t number : to_ids(lines.numbers())) {
     pb::Manifest::Range& line = *lines.mutable_ranges(at++);
+    line.set_front_coded_bytes(line.kept().bytes() / 2);  // if the range was empty
     estimate_from(base->range(number), line);
     taken[number] = std::move(line);
   }
@@ -140,17 +148,16 @@ void check_layer(const pb::Manifest& layer, const StoredVersion* base, const Tot
     if (!holds)
       fail(Fault::kFailed, "its list of ranges does not add up, so nothing was committed; try again");
   };
-  StoredVersion version;
-  for (size_t at = 0; const uint64_t job : layer.layers()) {
-    require(base != nullptr && at < base->manifest.layers().size() && base->manifest.layers()[at].job == job);
-    version.manifest.add(base->manifest.layers()[at++]);
-  }
+  const Manifest* below = base != nullptr && !layer.layers().empty() ? &base->manifest : nullptr;
+  while (below != nullptr && std::ssize(below->layers()) > layer.layers_size()) below = below->below();
+  Manifest stack = below != nullptr ? *below : Manifest();
+  require(std::ranges::equal(stack.layers(), layer.layers(), {}, &Manifest::Layer::job));
   const Ids numbers = to_ids(layer.numbers());
   require(layer.layers().empty() ||
           (std::ssize(numbers) == layer.ranges_size() &&
-           (numbers.empty() || std::cmp_less(numbers.back(), version.manifest.ranges_size()))));
-  version.manifest.add({0, std::make_shared<const pb::Manifest>(layer)});
-  require(version.totals() == keys);
+           (numbers.empty() || std::cmp_less(numbers.back(), stack.ranges_size()))));
+  stack.add({0, std::make_shared<const pb::Manifest>(layer)});
+  require(stack.sums().kept == keys);
   require(base != nullptr || std::ranges::none_of(layer.ranges(), &pb::Manifest::Range::job));
 }
 

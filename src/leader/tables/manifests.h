@@ -18,8 +18,10 @@ namespace prefixsort {
 
 // What loaded versions share. It keeps nothing alive.
 struct SharedLayers {
-  std::map<uint64_t, std::weak_ptr<const pb::Manifest>> lines;
-  std::map<uint64_t, std::weak_ptr<const KeyList>> splitters;
+  std::map<uint64_t, std::weak_ptr<const Manifest>> stacks;    // by the job that wrote the top layer
+  std::map<uint64_t, std::weak_ptr<const KeyList>> splitters;  // by the job that wrote the first
+  // The same by their checksum, so that nights which keep the ranges share them too.
+  std::map<uint64_t, std::weak_ptr<const KeyList>> equal_splitters;
 };
 
 // Without its files. Throws kMissing.

@@ -97,10 +97,7 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   const auto chunks = record.has_spec() ? std::nullopt : context_.records.get<pb::Dataset>("chunks", job);
   StoredVersion subject = chunks ? StoredVersion{record} : load_version(context_.records, job, &layers_);
   if (chunks) subject.dataset = *chunks;
-  for (int range = 0; range < subject.manifest.ranges_size(); ++range) {
-    if (const uint64_t maker = subject.range(range).job(); maker != 0)
-      subject.files[maker] = &context_.files.of_job(maker);
-  }
+  for (const uint64_t maker : subject.manifest.jobs()) subject.files[maker] = &context_.files.of_job(maker);
   const auto report = context_.records.get<pb::Report>("report", job);
   const bool recorded = !report || report->mirrored_ms() != 0;
   ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job), &context_.files);

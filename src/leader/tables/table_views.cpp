@@ -27,7 +27,7 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
                            uint64_t version = 0) {
   const StoredVersion& subject = repairer.subject();
   pb::TableSummary summary;
-  summary.set_parts(subject.first_parts.back());
+  summary.set_parts(subject.manifest.sums().parts);
   summary.set_version(version);
   summary.set_name(name);
   summary.set_job(subject.record.id());
@@ -85,7 +85,8 @@ void place(LeaderContext& context, ReplicaRepairer& repairer, pb::RangeView& vie
 }
 
 VersionView view_of(LeaderContext& context, ReplicaRepairer& repairer) {
-  return {repairer.subject(), [&](pb::RangeView& view) { place(context, repairer, view); }};
+  return {repairer.subject(), [&](pb::RangeView& view) { place(context, repairer, view); },
+          context.world.version};
 }
 
 }  // namespace
@@ -150,7 +151,8 @@ pb::VersionList list_versions(LeaderContext& context, TableManager& tables, cons
   return list;
 }
 
-pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
+pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request,
+                         GroupSums* known) {
   if (request.has_held_takedowns()) return view_takedowns(context.records, context.hidden, request);
   if (auto head = open_view(context.records, context.hidden, request)) {
     for (const pb::Table::Version& version : head->versions())
@@ -161,7 +163,7 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   const uint64_t job = version.job();
   ReplicaRepairer& repairer = tables.repairer(job);
   pb::TableView view =
-      view_of(context, repairer).open(request, version.number(), context.records, context.hidden);
+      view_of(context, repairer).open(request, version.number(), context.records, context.hidden, known);
   if (request.has_held_outline()) return view;
   tables.pin(job, request.reader());
   *view.mutable_summary() = summarize(context, repairer, view.summary().name(), version.number());

@@ -9,7 +9,7 @@
 namespace prefixsort {
 namespace {
 
-constexpr uint32_t kGroupRanges = 64;
+constexpr uint32_t kGroupRanges = Manifest::kGroupRanges;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ pb::RangeView VersionView::range(uint32_t number) const {
   view.set_range(number);
   *view.mutable_segment() = version_.file(number);
   *view.mutable_totals() = version_.range(number).kept();
-  view.set_first_part(version_.first_parts[number]);
+  view.set_first_part(version_.manifest.first_part(number));
   view.set_parts(version_.range(number).parts());
   place_(view);
   return view;
@@ -37,28 +37,38 @@ pb::TableView VersionView::group(uint32_t number) const {
   return view;
 }
 
-void VersionView::add_groups(pb::TableView& outline) const {
-  KeyList between;
-  KeyList::Cursor splitter(version_.splitters);
-  for (uint32_t number = 0; number < version_.items(); ++number, splitter.next()) {
-    if (number % kGroupRanges == 0) {
-      outline.add_groups(0);
-      if (number > 0) between.add(splitter.entry().key, 1);
-    }
-    uint64_t& sum = *outline.mutable_groups()->rbegin();
-    sum = checksum(range(number).SerializeAsString(), checksum(splitter.entry().key, sum));
+// Where copies are is only a hint to readers, who ask again if one has gone. So after a move, the groups of a
+// large table are looked at in turns.
+void VersionView::add_groups(pb::TableView& outline, GroupSums& known) const {
+  constexpr size_t kGroupsPerTurn = 32;
+  const auto& groups = version_.manifest.groups();
+  if (known.splitters != version_.shared_splitters) {
+    KeyList between;
+    for (size_t number = 1; number < groups.size(); ++number)
+      between.add(version_.splitters.key((number * kGroupRanges) - 1), 1);
+    known = {.splitters = version_.shared_splitters, .between = between.stored()};
   }
-  outline.set_splitters(between.stored());
+  known.groups.resize(groups.size());
+  for (size_t step = 0; step < std::min(kGroupsPerTurn, groups.size()); ++step)
+    known.groups[known.next_turn++ % groups.size()] = {};
+  for (uint32_t number = 0; number < groups.size(); ++number) {
+    GroupSums::Sum& sum = known.groups[number];
+    const uint64_t first_part = version_.manifest.first_part(size_t{number} * kGroupRanges);
+    if (sum.lines != groups[number] || sum.first_part != first_part || sum.placement != placement_)
+      sum = {groups[number], first_part, placement_, checksum(group(number).SerializeAsString())};
+    outline.add_groups(sum.checksum);
+  }
+  outline.set_splitters(known.between);
 }
 
 pb::TableView VersionView::open(const pb::OpenTable& request, uint64_t number, const Records& records,
-                                const HiddenLists& hidden) const {
+                                const HiddenLists& hidden, GroupSums* known) const {
   pb::TableView view;
   pb::TableSummary& summary = *view.mutable_summary();
   summary.set_name(VersionName::parse(request.name()).table);
   summary.set_version(number);
   summary.set_job(version_.record.id());
-  summary.set_parts(version_.first_parts.back());
+  summary.set_parts(version_.manifest.sums().parts);
   *summary.mutable_totals() = to_message(version_.sum);
   summary.set_takedowns(hash_of_takedowns_since(records, version_.record));
   *view.mutable_layout() = version_.record.spec().layout();
@@ -68,10 +78,10 @@ pb::TableView VersionView::open(const pb::OpenTable& request, uint64_t number, c
   const Bounds bounds = Bounds::of_message(request.bounds());
   const auto [first, last] = version_.splitters.ranges_within(bounds.from, bounds.to);
   if (request.has_held_outline()) {
-    add_groups(view);
+    GroupSums none;
+    add_groups(view, known != nullptr ? *known : none);
   } else if (request.has_part()) {
-    const auto after = std::ranges::upper_bound(version_.first_parts, request.part());
-    const auto at = static_cast<uint32_t>(after - version_.first_parts.begin() - 1);
+    const uint32_t at = version_.manifest.range_with_part(request.part());
     if (at >= first && at <= last) *view.add_ranges() = range(at);
   } else {
     for (uint32_t at = first; at <= last; ++at)
@@ -123,15 +133,21 @@ Ids Outlines::cached_versions(const Records& records) {
 }
 
 pb::TableView Outlines::get(const pb::OpenTable& request, Stamp stamp, int64_t now_ms,
-                            const std::function<pb::TableView()>& make) {
+                            const std::function<pb::TableView(GroupSums&)>& make) {
   constexpr int64_t kKeptMs = 1'000;  // copies move without a write
+  constexpr int64_t kUnusedMs = 60'000;
   if (std::exchange(stamp_, stamp) != stamp || now_ms - made_ms_ > kKeptMs) {
     by_name_.clear();
+    std::erase_if(sums_, [&](const auto& sums) { return now_ms - sums.second.used_ms > kUnusedMs; });
     made_ms_ = now_ms;
   }
   auto found = by_name_.find(request.name());
   if (found == by_name_.end()) {
-    found = by_name_.emplace(request.name(), make()).first;
+    GroupSums sums =
+        sums_.contains(request.name()) ? std::move(sums_.extract(request.name()).mapped()) : GroupSums();
+    found = by_name_.emplace(request.name(), make(sums)).first;
+    sums.used_ms = now_ms;
+    if (sums.groups.size() > 1) sums_.emplace(request.name(), std::move(sums));
     if (const pb::TableSummary& made = found->second.summary(); found->second.groups_size() > 0)
       tables_[made.job()] = made.name();
     for (int at = 0; at < found->second.versions_size(); ++at)

@@ -43,6 +43,23 @@ bool SegmentsCursor::next_of_segment() {
   return true;
 }
 
+pb::ListedRemovals list_removals(NodeContext& node, uint64_t job, uint64_t most_bytes, const Task& task) {
+  const auto removals = fetch_removals(node, job, [&] { task.check(); });
+  uint64_t bytes = 0;
+  const auto list = [&](const SourceRuns& runs) {
+    KeyList keys;
+    for (SliceCursor key(runs, {}); bytes + keys.bytes() <= most_bytes && key.next();)
+      keys.add(key.entry().key, 1);
+    bytes += keys.bytes();
+    return keys.stored();
+  };
+  pb::ListedRemovals listed;
+  listed.set_keys(list(removals->keys));
+  listed.set_prefixes(list(removals->prefixes));
+  listed.set_is_whole(true);
+  return bytes <= most_bytes ? listed : pb::ListedRemovals();
+}
+
 pb::BaseCredits prove_base(NodeContext& node, uint64_t job, const pb::ProveBase& command, const Task& task) {
   const auto removals = command.has_removals() ? fetch_removals(node, job, [&] { task.check(); }) : nullptr;
   pb::BaseCredits credits;

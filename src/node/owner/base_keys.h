@@ -32,4 +32,7 @@ class SegmentsCursor {
 // How much of D the segments' keys make up, without those that the job removes.
 pb::BaseCredits prove_base(NodeContext& node, uint64_t job, const pb::ProveBase& command, const Task& task);
 
+// For the leader, which then runs only the ranges that those reach.
+pb::ListedRemovals list_removals(NodeContext& node, uint64_t job, uint64_t most_bytes, const Task& task);
+
 }  // namespace prefixsort

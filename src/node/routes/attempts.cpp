@@ -78,6 +78,11 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
         return prove_base(context_, job, request->prove_base(), *task);
       });
       return true;
+    case pb::Request::kListRemovals:
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job)] {
+        return list_removals(context_, job, request->list_removals(), *task);
+      });
+      return true;
     case pb::Request::kAudit:
       answer(call, [&] { return audit(job, request->audit()); });
       return true;

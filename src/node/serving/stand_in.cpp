@@ -138,7 +138,9 @@ std::string StandIn::answer(const pb::Request& request) {
     const pb::Table::Version version = version_named(loaded.records, open);
     return view_of(version.job()).open(open, version.number(), loaded.records, loaded.hidden);
   };
-  return (open.has_held_outline() ? loaded.outlines.get(open, snapshot_.stamp, steady_ms(), make) : make())
+  return (open.has_held_outline()
+              ? loaded.outlines.get(open, snapshot_.stamp, steady_ms(), [&](GroupSums&) { return make(); })
+              : make())
       .SerializeAsString();
 }
 
