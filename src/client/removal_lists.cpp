@@ -203,6 +203,8 @@ RemovalLists::RemovalLists(const InputPieces& keys, const std::vector<std::strin
   keys_ = sort_keys(spool, options);
 }
 
+bool RemovalLists::is_long() const { return is_applied_by_range(totals_.keys, UINT64_MAX); }
+
 // A line with a byte order mark may be meant for a key of any range.
 bool RemovalLists::goes_by_range(const pb::TableSummary& table) const {
   return prefixes_.empty() && is_applied_by_range(totals_.keys, table.totals().keys()) &&

@@ -28,6 +28,7 @@ class RemovalLists {
   const std::string& digest() const { return digest_; }
   // Whether a merge into this table should send each key only to the holders of its range.
   bool goes_by_range(const pb::TableSummary& table) const;
+  bool is_long() const;  // enough for that, in a table that is large enough
   // The prefixes and then the keys. With the view of a table, which has its splitters, chunks of keys end
   // where its ranges do, and ask for those ranges' holders. This must outlive the result.
   ChunkSource chunks(pb::TableView table) const;

@@ -287,7 +287,8 @@ void Upload::store_files(const std::vector<FixedFile>& inputs, UploadOptions opt
 void Upload::store_removals(const RemovalLists& lists, const UploadOptions& options) {
   spec_.set_removals_digest(lists.digest());
   run_or_fail([&] {
-    pb::TableView table = spec_.merge() ? view_ranges(client_, spec_.table()) : pb::TableView();
+    pb::TableView table =
+        spec_.merge() && lists.is_long() ? view_ranges(client_, spec_.table()) : pb::TableView();
     if (!lists.goes_by_range(table.summary())) table.Clear();
     store_chunks_of(lists.chunks(std::move(table)), options);
   });
