@@ -24,7 +24,7 @@ from typing import Any
 
 from .rig.answers import check_parts
 from .rig.product import TABLE, Product, ProductOptions, start_product
-from .rig.shell import BUILD, BenchError, run, wait_until
+from .rig.shell import BUILD, BenchError, background, run, wait_until
 from .rig.testbed import Links, Testbed, build_testbed
 from .rig.traffic import payload_bytes, reset_payload_counts
 from .rig.workload import Workload, deal_shards
@@ -71,6 +71,7 @@ class Case:
     stack: contextlib.ExitStack
     moment: float
     figures: Figures
+    until_mirrored: bool = False
     job: str = ""
     start_s: float = 0
 
@@ -277,13 +278,7 @@ def _seldom_runs(from_start: bool, case: Case) -> None:
 
 def _cold_paths(case: Case) -> None:
     """Followers drop each other's packets for 1.5 s from the first, as some overlay networks hold them up."""
-    status = case.product.ask("cluster", "status", "--json")
-    hosts = {member["machine"] for member in status["etcd"]}
-    followers = [
-        host
-        for host, node in zip(case.testbed.nodes, status["nodes"])
-        if node["name"] != status["leader"] and node["machine"] not in hosts
-    ]
+    followers = [case.testbed.nodes[index] for index in _followers(case, len(case.testbed.nodes))]
     rules = f"""table ip faults {{
         set seen {{ type ipv4_addr; flags dynamic; }}
         set cold {{ type ipv4_addr; flags dynamic, timeout; timeout 1500ms; }}
@@ -302,6 +297,100 @@ def _cold_paths(case: Case) -> None:
 def _no_fault_on_own_files(case: Case) -> None:
     case.submit(local=True)
     case.wait_for_commit()
+
+
+def _followers(case: Case, count: int) -> list[int]:
+    """The last so many nodes that neither lead nor host etcd."""
+    status = case.product.ask("cluster", "status", "--json")
+    hosts = {member["machine"] for member in status["etcd"]}
+    return [
+        index
+        for index, node in enumerate(status["nodes"])
+        if node["name"] != status["leader"] and node["machine"] not in hosts
+    ][-count:]
+
+
+def _finish_beside_limit(case: Case, links: float) -> None:
+    """The limit is what so many sound links need for the bytes that were not repeated."""
+    case.wait_for_commit()
+    sent = case.figures["bytes"]
+    needed = sent["sort"] + sent["replication"] - case.figures["repeated_bytes"]
+    case.figures["limit_s"] = round(needed * 8 / 1e6 / (links * case.testbed.links.node_mbit), 1)
+    if case.until_mirrored:
+        case.wait_for_mirror()
+
+
+def _slow_links(count: int, factor: float, case: Case) -> None:
+    for victim in _followers(case, count) if count else []:
+        case.testbed.recap(victim, case.testbed.links.node_mbit / factor)
+    case.submit()
+    _finish_beside_limit(case, len(case.testbed.nodes) - count + count / factor)
+
+
+def _changing_links(case: Case) -> None:
+    """Two links are ten times slower until a third is done. Then those recover, and two others slow down."""
+    victims = _followers(case, 4)
+    mbit = case.testbed.links.node_mbit
+    for victim in victims[:2]:
+        case.testbed.recap(victim, mbit / 10)
+    case.submit()
+    case.wait_for_share(1 / 3)
+    for at, victim in enumerate(victims):
+        case.testbed.recap(victim, mbit if at < 2 else mbit / 10)
+    _finish_beside_limit(case, len(case.testbed.nodes) - 1.8)
+
+
+def _slow_core(local: bool, slow_links: int, case: Case) -> None:
+    """One node runs for 2 ms in each 40. Others may have links that are ten times slower."""
+    *others, victim = _followers(case, 1 + slow_links)
+    for other in others:
+        case.testbed.recap(other, case.testbed.links.node_mbit / 10)
+    pids = case.testbed.nodes[victim].pids()
+    ended = threading.Event()
+
+    def throttle() -> None:
+        while not ended.is_set():
+            for number, seconds in ((signal.SIGSTOP, 0.038), (signal.SIGCONT, 0.002)):
+                for pid in pids:
+                    os.kill(pid, number)
+                time.sleep(seconds)
+
+    with ThreadPoolExecutor(1) as pool:
+        throttling = pool.submit(throttle)
+        try:
+            case.submit(local=local)
+            _finish_beside_limit(case, len(case.testbed.nodes) - 0.9 * slow_links)
+        finally:
+            ended.set()
+        throttling.result()
+
+
+def _early_restart(case: Case) -> None:
+    """A node with its own files is killed a tenth of the way in, and is back after 5 s."""
+    victim = case.pick(leader=False)
+    case.submit(local=True)
+    case.wait_for_share(0.1)
+    FAULTS["kill"](case.testbed, victim)
+    time.sleep(5)
+    command = [case.product.binary, "node", "--cluster", case.product.work / "cluster.json"]
+    again = case.testbed.nodes[victim].wrap([*command, "--name", f"n{victim}"])
+    case.stack.enter_context(background(again, case.product.work / f"n{victim}-again.log"))
+    _finish_beside_limit(case, len(case.testbed.nodes))
+    case.figures["limit_s"] += 5
+
+
+def _lose_rack(case: Case) -> None:
+    """One of four named racks is cut off halfway."""
+    status = case.product.ask("cluster", "status", "--json")
+    racks = [node["rack"] for node in status["nodes"]]
+    leader = next(node for node in status["nodes"] if node["name"] == status["leader"])
+    lost = max(set(racks) - {leader["rack"]})
+    case.submit()
+    case.wait_for_share(0.5)
+    for index, rack in enumerate(racks):
+        if rack == lost:
+            case.testbed.cut_off(index)
+    _finish_beside_limit(case, len(racks) - racks.count(lost))
 
 
 def _cannot_be_dialled(case: Case) -> None:
@@ -414,6 +503,17 @@ CASES: dict[str, Callable[[Case], None]] = {
     "uneven": _uneven,
     "seldom-runs": partial(_seldom_runs, False),
     "seldom-runs-from-start": partial(_seldom_runs, True),
+    "no-slow-link": partial(_slow_links, 0, 1),
+    "one-slow-link": partial(_slow_links, 1, 10),
+    "two-slow-links": partial(_slow_links, 2, 10),
+    "three-slow-links": partial(_slow_links, 3, 10),
+    "five-half-links": partial(_slow_links, 5, 2),
+    "changing-links": _changing_links,
+    "slow-core": partial(_slow_core, False, 0),
+    "slow-core-local": partial(_slow_core, True, 0),
+    "slow-core-and-links": partial(_slow_core, False, 2),
+    "early-restart": _early_restart,
+    "lose-rack": _lose_rack,
     "cold-paths": _cold_paths,
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
@@ -436,7 +536,8 @@ def _measure(options: argparse.Namespace, workload: Workload, name: str) -> Figu
             stack.callback(_keep_logs, work, options.logs / f"{name}-{work.name}")
         testbed = stack.enter_context(build_testbed(cores, Links(options.mbit, 0, 0, "cubic"), work))
         product = Product(name, options.binary, choices, testbed, workload, work)
-        case = Case(stack.enter_context(start_product(product)), testbed, stack, options.moment, figures)
+        stack.enter_context(start_product(product, racks=4 if "rack" in name else 0))
+        case = Case(product, testbed, stack, options.moment, figures, options.mirrored)
         reset_payload_counts(testbed)
         with testbed.capped():
             CASES[name](case)
@@ -462,6 +563,7 @@ def _parse_options() -> argparse.Namespace:
     add("--mbit", type=float, default=5, help="each node's link, each way (%(default)s)")
     add("--memory", default="256M", help="a node's (%(default)s)")
     add("--moment", type=float, default=0.85, help="the share of the exchange done at a fault (%(default)s)")
+    add("--mirrored", action="store_true", help="cases that have a limit also time the mirror")
     add("--parallel", type=int, default=1, help="cases at once, each on its own rig")
     add("--binary", type=Path, default=BUILD / "prefixsort")
     add("--disk", default=tempfile.gettempdir(), metavar="DIR", help="/dev/shm is memory-backed")

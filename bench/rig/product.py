@@ -110,7 +110,7 @@ class Product:
 
 
 @contextlib.contextmanager
-def start_product(product: Product) -> Iterator[Product]:
+def start_product(product: Product, racks: int = 0) -> Iterator[Product]:
     work = product.work
     shared: list[str | Path] = ["--dir", work, "--memory", product.options.memory]
     shared += ["--threads", str(product.options.threads)]
@@ -119,7 +119,10 @@ def start_product(product: Product) -> Iterator[Product]:
         shared += ["--input-root", product.options.backups, "--output-root", product.options.backups]
     with contextlib.ExitStack() as stack:
         if product.testbed:
-            hosts = ",".join(node.address for node in product.testbed.nodes)
+            hosts = work / "hosts"
+            with hosts.open("w") as lines:
+                for index, node in enumerate(product.testbed.nodes):
+                    print(node.address, f"rack=r{index % racks}" if racks else "", file=lines)
             run(product.command("cluster", "init", "--hosts", hosts, "--data-dir", work / "data", *shared))
             product.start_nodes(stack)
         else:
