@@ -372,7 +372,7 @@ def _early_restart(case: Case) -> None:
     case.wait_for_share(0.1)
     FAULTS["kill"](case.testbed, victim)
     time.sleep(5)
-    command = [case.product.binary, "node", "--cluster", case.product.work / "cluster.json"]
+    command: list[str | Path] = [case.product.binary, "node", "--cluster", case.product.work / "cluster.json"]
     again = case.testbed.nodes[victim].wrap([*command, "--name", f"n{victim}"])
     case.stack.enter_context(background(again, case.product.work / f"n{victim}-again.log"))
     _finish_beside_limit(case, len(case.testbed.nodes))

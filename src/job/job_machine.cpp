@@ -21,7 +21,7 @@ void JobMachine::resume(const OwnedAttempt& found) {
   scheduler_->resume(found);
   // It has missed the word.
   for (auto& [node, absence] : absences_) absence.given_up = false;
-  for (const NodeId node : job_.picker.slow_nodes()) scheduler_->stop_waiting_for(node);
+  for (const NodeId node : sourcing_.retired()) scheduler_->stop_waiting_for(node);
 }
 
 void JobMachine::advance() {
@@ -36,7 +36,7 @@ void JobMachine::advance() {
   if (look) watch_nodes();
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
-    replace_slow_origin();
+    replace_slow_origins();
     weigh_hangs();
     watch_patience();
   }
@@ -76,13 +76,15 @@ void JobMachine::watch_nodes() {
 // The bound comes before speed: an origin is waited for until the budget can pay for what stopping would
 // throw away, and for the sources that take its place. A straggler may be lost next, with its ranges.
 // Each of those costs a slice of every range, so rather than stand still, the job has fewer nodes stand in.
-bool JobMachine::can_restart(size_t new_splits, bool replaceable, NodeId straggler) {
-  const Ids lost = scheduler_->lost_ranges(straggler);
-  const bool is_only_slow = straggler != kNoNode && !job_.world.nodes[straggler].disk_hangs;
-  const bool may_have_fewer = job_.record.spec().input_kind() == pb::INPUT_SHARED && !is_only_slow;
+bool JobMachine::can_restart(size_t new_splits, bool replaceable, const std::set<NodeId>& stragglers) {
+  const Ids lost = scheduler_->lost_ranges(stragglers);
+  const bool are_only_slow = !stragglers.empty() && !job_.world.nodes[*stragglers.begin()].disk_hangs;
+  // Fewer than a few would each be slower than the nodes that they stand in for.
+  const size_t least_sources = are_only_slow ? 2 * stragglers.size() : 1;
+  const bool may_have_fewer = job_.record.spec().input_kind() == pb::INPUT_SHARED;
   size_t new_sources = replaceable ? std::min(new_splits, job_.nodes() - 1) : 0;
   for (; !job_.budget.can_restart(lost, new_sources, replaceable); new_sources /= 2) {
-    if (may_have_fewer && new_sources > 1) continue;
+    if (may_have_fewer && new_sources / 2 >= least_sources) continue;
     job_.short_of_bytes |= new_sources > 0;
     return false;
   }
@@ -127,38 +129,64 @@ std::vector<NodeId> JobMachine::owners() const {
   return nodes;
 }
 
-// A slow origin's slices would finish last, and every range needs them, so racing ranges cannot help. Its
-// sort is repeated elsewhere. That also repeats the open ranges, so a brief pause is waited out. The wait is
-// longer if the origin is only somewhat slow, or the other nodes have had no chance to show their speed.
-void JobMachine::replace_slow_origin() {
+// The slowest first.
+std::vector<NodeId> JobMachine::nodes_behind() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; scheduler_ && node < job_.nodes(); ++node) {
+    if (job_.world.nodes[node].is_behind) nodes.push_back(node);
+  }
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return job_.world.nodes[node].speed; });
+  return nodes;
+}
+
+// Every range needs a slow origin's slices, so racing ranges cannot help. Others sort its splits again, if
+// they would have sent the rest clearly sooner. All such origins go together, since each stand-in's new
+// source costs a slice of every range.
+void JobMachine::replace_slow_origins() {
+  constexpr double kPackedShare = 0.4;  // of front-coded bytes, roughly
+  constexpr double kStandInsLoad = 1.3;
   if (!scheduler_ || !source_set() || source_set()->sources.size() < 4) return;
-  const size_t nodes = job_.nodes();
-  const NodeHealth& health = scheduler_->health();
-  const int64_t wait_ms = silence_limit_ms(nodes) * 3 / 4;
-  if (!health.holdup_is_slow(wait_ms) && health.held_up_ms() < 3 * wait_ms) return;
   // A whole sort is not repeated for the last few slices, unless they have stopped coming.
-  const bool is_nearly_done = !scheduler_->needs_source_set() && 4 * owners().size() <= nodes;
-  if (is_nearly_done && job_.now_ms() - progressed_ms_ < 3 * wait_ms) return;
-  const NodeId origin = health.holdup();
-  if (job_.picker.slow(origin) || job_.picker.slow_nodes().size() > nodes / 16) return;
-  const std::optional<size_t> splits = sourcing_.splits_to_replace(origin);
-  if (splits && can_restart(*splits, true, origin)) replace_origin(origin);
+  const bool is_nearly_done = !scheduler_->needs_source_set() && 4 * owners().size() <= job_.nodes();
+  if (is_nearly_done && job_.now_ms() - progressed_ms_ < 2 * silence_limit_ms(job_.nodes())) return;
+  std::set<NodeId> slow;
+  size_t splits = 0;
+  for (const NodeId node : nodes_behind()) {
+    const NodeView& view = job_.world.nodes[node];
+    if (view.speed == 1 || sourcing_.retired().contains(node) ||
+        2 * (sourcing_.retired().size() + slow.size() + 1) > job_.nodes())
+      continue;
+    const double left_bytes =
+        kPackedShare * (1 - scheduler_->share_done()) * static_cast<double>(source_set()->bytes_on(node));
+    const double gain_ms = left_bytes / view.bytes_per_ms * (1 - (kStandInsLoad * view.speed));
+    const std::optional<size_t> its_splits = sourcing_.splits_to_replace(node);
+    if (!its_splits || !(2 * gain_ms > static_cast<double>(silence_limit_ms(job_.nodes())))) continue;
+    slow.insert(node);
+    splits += *its_splits;
+  }
+  if (slow.empty() || !can_restart(splits, true, slow)) return;
+  for (const NodeId node : slow) {
+    if (job_.world.nodes[node].is_slow()) job_.picker.note_slow(node);
+    replace_origin(node);
+  }
 }
 
 // An origin needs room to serve a slice that outgrows its memory. Each further try would waste sorting bytes,
 // so nothing is gained by waiting until the budget has more. If many disks are full, none is to blame.
 void JobMachine::replace_full_origin() {
   const NodeId origin = scheduler_ && source_set() ? scheduler_->full_origin() : kNoNode;
-  if (origin == kNoNode || job_.picker.slow(origin) || job_.picker.slow_nodes().size() > job_.nodes() / 16)
+  if (origin == kNoNode || sourcing_.retired().contains(origin) || full_origins_ > job_.nodes() / 16 ||
+      sourcing_.splits_to_replace(origin).value_or(0) == 0)
     return;
-  if (sourcing_.splits_to_replace(origin).value_or(0) > 0) replace_origin(origin);
+  ++full_origins_;
+  job_.picker.note_slow(origin);
+  replace_origin(origin);
 }
 
 void JobMachine::replace_origin(NodeId origin) {
   scheduler_->stop_waiting_for(origin);
-  job_.picker.note_slow(origin);
+  sourcing_.retire(origin);
   job_.disturbed = true;
-  sourcing_.look_again();
 }
 
 void JobMachine::weigh_hangs() {
@@ -168,7 +196,7 @@ void JobMachine::weigh_hangs() {
   for (NodeId node = 0; node < job_.nodes(); ++node) {
     if (const NodeView& view = job_.world.nodes[node]; !view.up || !view.disk_hangs) continue;
     const std::optional<size_t> splits = sourcing_.splits_to_replace(node);
-    if (!splits || (*splits > 0 && scheduler_ && !can_restart(*splits, true, node)))
+    if (!splits || (*splits > 0 && scheduler_ && !can_restart(*splits, true, {node})))
       needed_hung_.insert(node);
   }
 }
@@ -248,8 +276,8 @@ JobMachine::Wait JobMachine::find_wait() const {
                         names(job_.awaited))};
   if (const std::set<NodeId> sorters = sourcing_.sorters(); few(sorters))
     return {"the sort on " + names(sorters), {sorters.begin(), sorters.end()}};
-  if (const NodeId origin = scheduler_ ? scheduler_->health().holdup() : kNoNode; origin != kNoNode)
-    return {"keys from " + job_.world.nodes[origin].name, {origin}};
+  if (const std::vector<NodeId> origins = nodes_behind(); !origins.empty())
+    return {"keys from " + names(origins), origins};
   if (few(owners()) && !scheduler_->needs_source_set())
     return {"the last ranges, on " + names(owners()), owners()};
   return {};
@@ -271,8 +299,9 @@ void JobMachine::describe_progress(pb::JobView& view) const {
   const auto& current = source_set();
   std::set<NodeId> slow = sourcing_.sorters(true);
   for (NodeId node = 0; node < job_.nodes(); ++node) {
-    if (job_.picker.slow(node) || job_.world.nodes[node].erratic ||
-        (scheduler_ && scheduler_->health().is_straggler(node)))
+    const NodeView& one = job_.world.nodes[node];
+    if (sourcing_.retired().contains(node) || one.erratic ||
+        (scheduler_ && ((one.is_behind && one.is_slow()) || scheduler_->pace().is_straggler(node))))
       slow.insert(node);
   }
   view.mutable_stragglers()->Assign(slow.begin(), slow.end());

@@ -52,9 +52,10 @@ class JobMachine {
   void resume(const OwnedAttempt& found);
   void watch_nodes();
   void weigh_absences();
-  bool can_restart(size_t new_splits, bool replaceable, NodeId straggler = kNoNode);
-  void replace_slow_origin();
+  bool can_restart(size_t new_splits, bool replaceable, const std::set<NodeId>& stragglers = {});
+  void replace_slow_origins();
   void replace_full_origin();
+  std::vector<NodeId> nodes_behind() const;
   void replace_origin(NodeId origin);
   void weigh_hangs();
   std::set<NodeId> find_hung_holdups();
@@ -71,6 +72,7 @@ class JobMachine {
   };
   std::map<NodeId, Absence> absences_;
   std::set<NodeId> needed_hung_;
+  size_t full_origins_ = 0;  // that have been replaced
   double share_done_ = -1;
   int64_t progressed_ms_ = 0;  // when that last changed
   uint64_t seen_version_ = 0;

@@ -31,16 +31,18 @@ struct NodeView {
   // These change without a new version.
   uint64_t incarnation = 0;     // that it was last heard from in, if ever
   int64_t born_ms = INT64_MAX;  // that life had begun by then
-  NodeId waiting_on = kNoNode;
   NodeId cut_from = kNoNode;
   unsigned waiting_ranges = 0;  // that only a few origins hold up
-  uint64_t sent_bytes = 0;      // since it started
-  int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
-  bool overdue = false;         // it has missed some heartbeats
-  bool erratic = false;         // it has done so lately, and was heard again
+  // See job/scheduling/speeds.h.
+  double speed = 1;         // 1 for a usual machine, and 0.1 for one that is ten times slower
+  double bytes_per_ms = 0;  // that it has lately sent for jobs
+  bool is_behind = false;   // many owners are waiting for its slices
+  bool overdue = false;     // it has missed some heartbeats
+  bool erratic = false;     // it has done so lately, and was heard again
   uint32_t oldest_check_age_s = 0;
   pb::Bottleneck bottleneck = pb::BOTTLENECK_NONE;
 
+  bool is_slow() const { return speed < 1.0 / 3; }
   // Whether a file here counts as a copy, and new work may go here.
   bool keeps() const { return up && !drained && !disk_failed && !left_out; }
   // A node has one sort at a time, so input that hangs holds up those of all jobs.

@@ -86,6 +86,7 @@ pb::Heartbeat SimulatedNodes::take_heartbeat(NodeId node) {
   heartbeat.set_waiting_on(std::exchange(nodes_[node].waiting_on, kNoNode));
   heartbeat.set_cut_from(std::exchange(nodes_[node].cut_from, kNoNode));
   heartbeat.mutable_sent()->Resize(kCounters, 0);
+  heartbeat.set_sent(index_of(Counter::kSort), all_sort_bytes_ / size());
   return heartbeat;
 }
 

@@ -168,6 +168,7 @@ class SimulatedNodes {
   std::map<NodeId, NodeId> cut_from_;
   uint64_t prefix_sixtieths_ = 60;  // of a range's bytes
   uint64_t last_serial_ = 0;
+  uint64_t all_sort_bytes_ = 0;  // of all jobs; every node has sent its share
   std::map<const Ids*, uint64_t> obstacles_;
   std::map<const Ids*, std::map<uint32_t, Ids>> neighbours_;
 };

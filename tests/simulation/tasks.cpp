@@ -151,6 +151,7 @@ bool SimulatedNodes::fetch_heads(const Shared& task) {
     return false;
   }
   job.sort_bytes += task->sort_bytes = bytes;
+  all_sort_bytes_ += bytes;
   return task->has_heads = true;
 }
 

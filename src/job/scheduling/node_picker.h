@@ -23,7 +23,6 @@ class NodePicker {
     return node >= standing_.size() || standing_[node].rest_until_ms <= world_.now_ms;
   }
   bool slow(NodeId node) const { return slow_.contains(node); }
-  const std::set<NodeId>& slow_nodes() const { return slow_; }
   // Whether the node is worth trying with work that calls every other.
   bool reaches_all(NodeId node) const;
   void distrust_absent_nodes();
@@ -34,6 +33,9 @@ class NodePicker {
   void note_cut(NodeId from, NodeId to);
   void note_success(NodeId node) { standing_[node].failures = 0; }
   void note_slow(NodeId node) { slow_.insert(node); }
+  // It is reading its input, or has just done so, well after the others.
+  void note_late(NodeId node, int64_t until_ms) { standing_[node].late_until_ms = until_ms; }
+  bool is_late(NodeId node) const { return world_.now_ms < standing_[node].late_until_ms; }
 
   // Both return the cheapest node on another machine than `from`, or kNoNode. Equals take turns.
   // It is apart from it too (catalog/config/copy_sets.h), unless no such node is usable.
@@ -48,6 +50,7 @@ class NodePicker {
   struct Standing {
     unsigned failures = 0;
     int64_t rest_until_ms = 0;
+    int64_t late_until_ms = 0;
     bool was_away = false;
     size_t turn = 0;
     NodeId cut_from = kNoNode;

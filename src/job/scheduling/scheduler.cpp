@@ -114,7 +114,7 @@ size_t Scheduler::unsynced_sources() const {
 void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.nodes());
   received_.resize(job_.nodes());
-  health_.update();
+  pace_.update();
   for (const uint64_t number : std::exchange(job_.begun_ranges, {})) ranges_.at(number).moved = everything();
   awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
   // If the commit waits long for a few disks, recovery files take the place of their runs.
@@ -127,7 +127,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   const bool has_changed = std::exchange(reviewed_versions_, versions) != versions;
-  if (has_changed) health_.forgive_delays();
+  if (has_changed) pace_.forgive_delays();
   if (!has_changed) std::ranges::for_each(numbers, std::bind_front(&Scheduler::review, this));
   if (has_changed || base_needs_review()) {
     reviewed_base_version_ = job_.may_use_base() ? job_.base->version.files_version() : 0;
@@ -276,7 +276,7 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   ranges_[number].work.push_back(&*work);
   if (is_attempt) {
     ++load_[work->node];
-    health_.note_start(work->node, ranges_[number].weight);
+    pace_.note_start(work->node, ranges_[number].weight);
   }
   command.settled = [=, this](const Outcome& outcome) {
     settle(*work, outcome);
@@ -352,8 +352,8 @@ NodeId Scheduler::choose_recovery_target(uint32_t number, NodeId owner) {
     return job_.world.machine(origin_of(source));
   });
   if (local == 0)
-    return job_.picker.recovery_target(owner,
-                                       [&](NodeId node) { return health_.is_strained(node) ? 1.0 : 0.0; });
+    return job_.picker.recovery_target(
+        owner, [&](NodeId node) { return (holds_up_others(node) ? 2 : 1) - job_.world.nodes[node].speed; });
   const NodeId target =
       job_.picker.recovery_target(owner, [&](NodeId node) { return static_cast<double>(received_[node]); });
   const uint64_t weight = ranges_[number].weight * local / sources.size();
@@ -363,6 +363,21 @@ NodeId Scheduler::choose_recovery_target(uint32_t number, NodeId owner) {
 }
 
 bool Scheduler::may_own(NodeId node) const { return job_.picker.trusted(node) && node != job_.world.spared; }
+
+// Every range needs such an origin, so its core is better spent on serving. Until its speed has been
+// measured, a late start is the only sign there is.
+bool Scheduler::holds_up_others(NodeId node) const {
+  const NodeView& view = job_.world.nodes[node];
+  return (view.is_behind && view.speed < 1) || job_.picker.is_late(node);
+}
+
+// Whether a slow node would finish one more range before the others have done all the rest.
+bool Scheduler::is_in_time(NodeId node, uint64_t weight) const {
+  const double speed = job_.world.nodes[node].speed;
+  return speed == 1 || work_.empty() ||
+         static_cast<double>((pace_.open_weight(node) + weight) * load_.size()) <=
+             speed * static_cast<double>(total_weight_ - safe_weight_);
+}
 
 // A range that waits holds no slot, as far as the node has memory for it. But if its origin were replaced, it
 // would be sorted again, so the budget must be able to spare that.
@@ -390,6 +405,7 @@ std::vector<NodeId> Scheduler::owners(unsigned slots) const {
   if (whole < keeping && 3 * whole >= keeping) {
     std::erase_if(nodes, [&](NodeId node) { return !job_.picker.reaches_all(node); });
   }
+  std::ranges::stable_sort(nodes, std::greater(), [&](NodeId node) { return job_.world.nodes[node].speed; });
   return nodes;
 }
 
@@ -422,7 +438,8 @@ void Scheduler::hand_out(const SourceSet& source_set) {
       const bool has_room = usable * (received_[node] + ranges_[queue_[*next]].weight) <= most_weight ||
                             usable * received_[node] <= all_received;
       const unsigned taken = slots_taken(node);
-      if (taken > level || (!has_room && is_limited()) || !health_.may_own(node, taken)) continue;
+      if (taken > level || (!has_room && is_limited()) || !pace_.may_own(node, taken)) continue;
+      if (holds_up_others(node) || !is_in_time(node, ranges_[queue_[*next]].weight)) continue;
       const bool paid = start_attempt(queue_[*next], node, source_set);
       if (paid && has_room) within_share_ms_ = job_.now_ms();
       next = paid ? pending_.erase(next) : std::next(next);
@@ -485,8 +502,8 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
   to_review_.insert(work.range);
   if (work.is_attempt) {
     --load_[work.node];
-    health_.note_end(work.node, range.weight,
-                     outcome.error ? std::nullopt : std::optional(job_.now_ms() - work.started_ms));
+    pace_.note_end(work.node, range.weight,
+                   outcome.error ? std::nullopt : std::optional(job_.now_ms() - work.started_ms));
     job_.budget.settle(work.attempt, outcome.spending);
     if (!outcome.spending && !job_.world.up(work.node))
       unheard_.push_back({work.node, work.attempt, work.range});

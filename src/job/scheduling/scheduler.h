@@ -7,7 +7,7 @@
 
 #include "job/copies/copy_checks.h"
 #include "job/scheduling/coverage.h"
-#include "job/scheduling/node_health.h"
+#include "job/scheduling/owner_pace.h"
 #include "job/scheduling/safety.h"
 
 namespace prefixsort {
@@ -23,7 +23,7 @@ class Scheduler {
   void advance(const SourceSet* source_set);
   // Waits for an attempt that an earlier command has started.
   void resume(const OwnedAttempt& found);
-  // Stops the attempts that still need the origin.
+  // Stops the attempts that still need the origin, and its own if it may own none.
   void stop_waiting_for(NodeId origin);
   // An owner has run out of allowance. Returns how much more it gets.
   uint64_t extend(const pb::AskFunds& ask);
@@ -32,8 +32,8 @@ class Scheduler {
   // The last node whose disk has kept it from serving a slice, or kNoNode.
   NodeId full_origin() const { return full_origin_; }
   void stop_attempts();
-  // Those that were finished, but cannot be had back without the nodes that are down, and this one.
-  Ids lost_ranges(NodeId doubted) const;
+  // Those that were finished, but cannot be had back without the nodes that are down, and these.
+  Ids lost_ranges(const std::set<NodeId>& doubted) const;
 
   bool needs_source_set() const { return !pending_.empty() || !pending_updates_.empty(); }
   bool all_safe() const { return safe_ranges_ == ranges_.size() && unchecked_.empty(); }
@@ -47,7 +47,7 @@ class Scheduler {
   uint32_t kept_ranges() const;  // whose winner an earlier leader started
   double share_done() const { return static_cast<double>(safe_weight_) / static_cast<double>(total_weight_); }
   uint32_t races() const { return races_; }
-  const NodeHealth& health() const { return health_; }
+  const OwnerPace& pace() const { return pace_; }
 
  private:
   struct Work {
@@ -101,6 +101,8 @@ class Scheduler {
   std::vector<std::pair<double, uint32_t>> last_ranges() const;
   void race(const SourceSet& source_set);
   bool may_own(NodeId node) const;
+  bool holds_up_others(NodeId node) const;
+  bool is_in_time(NodeId node, uint64_t weight) const;
   unsigned slots_taken(NodeId node) const;
 
   // See scheduler_updates.cpp.
@@ -134,7 +136,7 @@ class Scheduler {
   std::optional<Ids> sources_;
   Coverage coverage_{{}, splitters_};  // by those
   uint64_t credit_ = 0;                // likewise
-  NodeHealth health_{job_};
+  OwnerPace pace_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
   bool unpaid_ = false;                 // a pending range has had to wait for the budget in this turn

@@ -24,6 +24,12 @@ struct SourceSet {
   uint64_t split_list_bytes = 0;  // in the sources' metadata
   uint64_t base_keys = 0;         // that take part as one more source, if the plan joins the base's ranges
   bool is_open = false;           // some are, so the credit will grow
+  uint64_t bytes_on(NodeId origin) const {
+    uint64_t bytes = 0;
+    for (size_t at = 0; at < sources.size(); ++at)
+      bytes += origin_of(sources[at]) == origin ? extents[at].bytes : 0;
+    return bytes;
+  }
   // See sifting.h.
   bool is_sifted() const { return !sieve_secret.empty(); }
   std::string sieve_secret;

@@ -1,6 +1,7 @@
 #include "job/scheduling/sourcing.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "job/planning/object_shares.h"
@@ -26,12 +27,17 @@ bool Sourcing::readable(uint64_t source) const {
   if (found->second.read_ranges_once() && job_.doubts_ranges) return false;
   if (found->second.input().totals().keys() == 0) return true;  // nobody will ever ask for it
   const NodeId origin = origin_of(source);
-  return job_.world.up(origin) && (!job_.picker.slow(origin) || !splits_to_replace(origin));
+  return job_.world.up(origin) && (!retired_.contains(origin) || !splits_to_replace(origin));
+}
+
+void Sourcing::retire(NodeId origin) {
+  retired_.insert(origin);
+  look_again();
 }
 
 std::optional<NodeId> Sourcing::other_holder(uint64_t split, NodeId node) const {
   for (const NodeId holder : splits_.holders(split)) {
-    if (holder != node && job_.world.up(holder) && !job_.picker.slow(holder)) return holder;
+    if (holder != node && job_.world.up(holder) && !retired_.contains(holder)) return holder;
   }
   return std::nullopt;
 }
@@ -135,6 +141,28 @@ bool Sourcing::join_sources(const Ids& sources) {
                      [&](const auto& sort) { return job_.world.nodes[origin_of(sort.first)].can_sort(); });
 }
 
+// The reader of each of so many shared splits. Each gets a stretch, whose length goes by its speed.
+std::vector<NodeId> Sourcing::deal(std::vector<NodeId> readers, size_t splits) const {
+  const auto speed = [&](NodeId node) { return job_.world.nodes[node].speed; };
+  // A very slow one would soon be retired, and one that is behind has enough to send.
+  const auto is_unfit = [&](NodeId node) {
+    const NodeView& view = job_.world.nodes[node];
+    return view.is_slow() || view.is_behind || retired_.contains(node);
+  };
+  if (!std::ranges::all_of(readers, is_unfit)) std::erase_if(readers, is_unfit);
+  if (splits < splits_.count()) readers.resize(std::min(readers.size(), most_stand_ins_));
+  double all_speed = 0;
+  for (const NodeId node : readers) all_speed += speed(node);
+  std::vector<NodeId> dealt;
+  double passed_speed = 0;
+  for (const NodeId node : readers) {
+    passed_speed += speed(node);
+    dealt.resize(static_cast<size_t>(std::ceil(static_cast<double>(splits) * passed_speed / all_speed)),
+                 node);
+  }
+  return dealt;
+}
+
 void Sourcing::assign(std::vector<bool> covered) {
   // No other node has its own files, so a disk that has failed is waited for too.
   const auto hangs = [&](NodeId node) {
@@ -165,13 +193,13 @@ void Sourcing::assign(std::vector<bool> covered) {
     }
   }
   if (!anyone.empty()) hung.clear();
-  if (open.size() < covered.size()) anyone.resize(std::min(anyone.size(), most_stand_ins_));
+  const std::vector<NodeId> dealt = deal(std::move(anyone), open.size());
   std::map<NodeId, Ids> shares;
   std::vector<uint64_t> load(job_.nodes());
   Ids unreadable;
   for (size_t at = 0; at < open.size(); ++at) {
     std::vector<NodeId> readers = splits_.holders(open[at]);
-    if (!anyone.empty()) readers = {anyone[at * anyone.size() / open.size()]};
+    if (!dealt.empty()) readers = {dealt[at]};
     std::erase_if(readers, [&](NodeId node) { return !job_.world.up(node) && !hangs(node); });
     if (readers.empty()) unreadable.push_back(open[at]);
     if (std::ranges::all_of(readers, hangs)) hung.insert(readers.begin(), readers.end());
@@ -179,7 +207,9 @@ void Sourcing::assign(std::vector<bool> covered) {
                   [&](NodeId node) { return hangs(node) || overdue[node] || !job_.picker.rested(node); });
     if (readers.empty() || !splits_.fixed(open[at])) continue;
     const NodeId reader = std::ranges::min(readers, {}, [&](NodeId node) {
-      return std::tuple(job_.picker.slow(node), splits_.wanted_reader(open[at]) != node, load[node]);
+      const double speed = job_.world.nodes[node].speed;
+      return std::tuple(retired_.contains(node), splits_.wanted_reader(open[at]) != node,
+                        static_cast<double>(load[node] + splits_.weight(open[at])) / speed);
     });
     load[reader] += splits_.weight(open[at]);
     shares[reader].push_back(open[at]);
@@ -276,20 +306,25 @@ void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
   }
   job_.note_failure(outcome, origin_of(source), failures_[sort.splits.front()]);
   if (outcome.error || add_sequel(source, sort)) return;
-  job_.sort_ms.try_emplace(origin_of(source), job_.now_ms() - sort.started_ms);
-  ms_per_weight_.push_back(static_cast<double>(job_.now_ms() - sort.started_ms) / sort.weight);
+  const int64_t took_ms = job_.now_ms() - sort.started_ms;
+  job_.sort_ms.try_emplace(origin_of(source), took_ms);
+  const bool most_are_done = ms_per_weight_.size() > sorts_.size();
+  if (most_are_done && !job_.disturbed &&
+      took_ms > std::lround(1.25 * usual_ms_per_weight() * sort.weight) + heartbeat_ms(job_.nodes()))
+    job_.picker.note_late(origin_of(source), job_.now_ms() + (3 * overdue_limit_ms(job_.nodes())));
+  ms_per_weight_.insert(std::ranges::upper_bound(ms_per_weight_, static_cast<double>(took_ms) / sort.weight),
+                        static_cast<double>(took_ms) / sort.weight);
 }
+
+double Sourcing::usual_ms_per_weight() const { return ms_per_weight_.at(ms_per_weight_.size() / 2); }
 
 // The sources whose sorts take far longer than the rest did, once few are left.
 Ids Sourcing::late_sorts() const {
   if (ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return {};
-  std::vector<double> paces = ms_per_weight_;
-  const auto middle = paces.begin() + (std::ssize(paces) / 2);
-  std::ranges::nth_element(paces, middle);
   Ids late;
   for (const auto& [source, sort] : sorts_) {
     const int64_t limit_ms =
-        static_cast<int64_t>(2 * *middle * sort.weight) + (silence_limit_ms(job_.nodes()) / 2);
+        static_cast<int64_t>(2 * usual_ms_per_weight() * sort.weight) + (silence_limit_ms(job_.nodes()) / 2);
     if (job_.now_ms() - sort.started_ms > limit_ms) late.push_back(source);
   }
   return late;

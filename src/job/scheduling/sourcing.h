@@ -20,6 +20,9 @@ class Sourcing {
   void look_again() { next_look_ms_ = 0; }
   // How many nodes may sort shared splits again, until there is a new source set.
   void set_most_stand_ins(size_t count) { most_stand_ins_ = count; }
+  // Has the node's splits sorted elsewhere, and gives it no more.
+  void retire(NodeId origin);
+  const std::set<NodeId>& retired() const { return retired_; }
 
   const std::optional<SourceSet>& source_set() const { return source_set_; }
   const Ids& members() const { return members_; }
@@ -59,6 +62,7 @@ class Sourcing {
   SourceSet line_up(Ids sources) const;
   void adopt(Ids sources);
   bool join_sources(const Ids& sources);
+  std::vector<NodeId> deal(std::vector<NodeId> readers, size_t splits) const;
   void assign(std::vector<bool> covered);
   void start_sorts(std::map<NodeId, Ids> shares);
   void send_sort(uint64_t source, bool sifts);
@@ -66,6 +70,7 @@ class Sourcing {
   void send_sequels();
   Ids late_sorts() const;
   void settle_sort(uint64_t source, const Outcome& outcome);
+  double usual_ms_per_weight() const;
   void mark_overdue();
   void sync_sources();
   void settle_sync(uint64_t source, const Outcome& outcome);
@@ -77,12 +82,13 @@ class Sourcing {
   size_t splits_sorted_ = 0;
   bool can_replace_ = true;
   size_t most_stand_ins_ = SIZE_MAX;
-  std::map<uint64_t, Sort> sorts_;         // by source
-  Ids sequels_;                            // of those, the ones that wait for the model
-  std::map<uint64_t, Sync> syncs_;         // by source
+  std::map<uint64_t, Sort> sorts_;  // by source
+  Ids sequels_;                     // of those, the ones that wait for the model
+  std::map<uint64_t, Sync> syncs_;  // by source
+  std::set<NodeId> retired_;
   std::set<NodeId> sorters_;               // that have been given a sort
   std::map<uint64_t, unsigned> failures_;  // by split
-  std::vector<double> ms_per_weight_;      // of finished sorts
+  std::vector<double> ms_per_weight_;      // of finished sorts, ascending
   uint64_t generation_ = 0;
   // For naming chunks of blank lines. Such keys need little else of the nodes' allowances.
   uint64_t free_names_bytes_ = job_.record.nodes() * PlanBudget::kAllowanceBytes / 2;

@@ -1,7 +1,6 @@
 #include "leader/nodes/node_registry.h"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "protocol/timing.h"
@@ -75,12 +74,10 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
 void NodeRegistry::take_report(NodeId node, const pb::Heartbeat& heartbeat) {
   members_[node].heartbeat = heartbeat;
   NodeView& view = world_.nodes[node];
-  view.waiting_on = heartbeat.has_waiting_on() ? heartbeat.waiting_on() : kNoNode;
+  speeds_.hear(node, heartbeat, env_.steady_ms());
   view.waiting_ranges = heartbeat.waiting_ranges();
   view.cut_from =
       heartbeat.cut_from() < members_.size() && heartbeat.has_cut_from() ? heartbeat.cut_from() : kNoNode;
-  view.sent_bytes = std::reduce(heartbeat.sent().begin(), heartbeat.sent().end());
-  view.serving_wait_ms = heartbeat.serving_wait_ms();
   view.bottleneck = heartbeat.bottleneck();
   if (heartbeat.connection_broke()) world_.broken_ms = env_.steady_ms();
   take_hangs(node, heartbeat.hangs());
@@ -153,6 +150,7 @@ void NodeRegistry::name_long_absent() {
 
 void NodeRegistry::tick(int64_t now_ms) {
   liveness_.judge(now_ms, [this](NodeId node) { return world_.up(node) || inventories_.asking(node); });
+  speeds_.judge(now_ms);
   call_roll();
   const int64_t listened_ms = liveness_.listened_ms();
   // Those that the last leader had given up get only the time of one roll call.

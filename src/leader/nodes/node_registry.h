@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/config/cluster_file.h"
+#include "job/scheduling/speeds.h"
 #include "leader/nodes/inventories.h"
 #include "leader/nodes/liveness.h"
 
@@ -85,6 +86,7 @@ class NodeRegistry {
   World world_;
   std::vector<Member> members_;
   Liveness liveness_{world_, env_.self, env_.steady_ms()};
+  Speeds speeds_{world_};
   NodeCalls calls_;
   Inventories inventories_;
   std::map<uint64_t, Dependent> dependents_;  // by serial
