@@ -207,7 +207,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort, co
   if (work_.contains(Safety::kRebuildable)) effort = RepairLevel::kReadable;
   const Versions now(world_.version, subject_.files_version());
   const bool new_effort = std::exchange(effort_, effort) != effort;
-  if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
+  if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty() && to_visit_.empty())) {
     scanned_ = now;
     queues_.clear();
     for (const size_t item : items_to_judge()) enqueue(item);

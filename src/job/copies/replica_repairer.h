@@ -51,6 +51,7 @@ class ReplicaRepairer {
 
   const StoredVersion& subject() const { return subject_; }
   bool idle() const { return work_.empty(); }
+  bool has_queued() const { return !to_visit_.empty(); }
   bool is_busy() const { return !idle() || checks_.have_begun(); }
   bool is_checking() const { return checks_.are_running(); }
   // Whether some of its work is for items at risk, and not only for the mirror.

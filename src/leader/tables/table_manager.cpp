@@ -439,7 +439,7 @@ void TableManager::tend(Kept& entry, RepairLevel effort, int64_t now_ms) {
   // An idle repairer answers any change of its files with a pass over them all, at some microseconds each.
   // Moves and deletions bring changes by the thousand.
   if (const uint64_t files_version = entry.repairer.subject().files_version();
-      entry.repairer.idle() && files_version != entry.files_version) {
+      entry.repairer.idle() && !entry.repairer.has_queued() && files_version != entry.files_version) {
     if (now_ms < entry.next_scan_ms) {
       has_work_ = true;
       return;
