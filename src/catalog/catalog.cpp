@@ -142,7 +142,7 @@ class LeaderTerm final : public Catalog::Term {
     const Stamp next{epoch_, next_sequence(head_.sequence, unix_ms())};
     if (!holds()) fail(Fault::kStale, "this node no longer leads");
     try {
-      store_.write(head_, next, changes, charge);
+      store_.write(head_, next, changes, charge, {});
       feed_->add(next, changes, charge, is_visible);
       feed_->await_quorum();
     } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "protocol/id_source.h"
 
 namespace prefixsort {
 
@@ -34,6 +35,7 @@ Ids to_ids(const pb::IdSet& set) {
 }
 
 uint64_t random_id() {
+  if (seeded_ids != nullptr) return (*seeded_ids)();
   thread_local std::random_device
       device;  // making one asks the processor, which is slow in a virtual machine
   return (uint64_t{device()} << 32) | device();

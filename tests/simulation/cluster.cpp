@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "simulation/real_keepers.h"
+
 namespace prefixsort {
 namespace {
 
@@ -49,8 +51,12 @@ class SimulatedCluster::Term : public Catalog::Term {
   bool falters() const override { return false; }
   uint64_t write(const Catalog::Records& changes, Charge /*charge*/) override {
     const std::optional<bool> failing = std::exchange(cluster_.failing_write_, std::nullopt);
-    if (failing.value_or(true)) cluster_.hooks_.running(false, [&] { cluster_.note_write(changes); });
-    if (failing) fail(Fault::kStale, "the write to the catalogue failed");
+    bool is_confirmed = !failing;
+    if (failing.value_or(true)) {
+      if (cluster_.keepers_) is_confirmed = cluster_.keepers_->write(changes, failing.has_value());
+      cluster_.hooks_.running(false, [&] { cluster_.note_write(changes); });
+    }
+    if (!is_confirmed) fail(Fault::kStale, "the write to the catalogue failed");
     return 0;
   }
 
@@ -104,6 +110,7 @@ SimulatedCluster::SimulatedCluster(Timeline& time, SimulatedNodes& nodes, uint64
     file.nodes.push_back(
         {.name = fmt::format("n{}", node), .machine = std::to_string(nodes.machine_of(node))});
   file_ = std::make_shared<ClusterFile>(std::move(file));
+  if (!nodes.folder().empty()) keepers_ = std::make_unique<RealKeepers>(time, nodes, *file_);
   nodes.call_leader = [this](const SimulatedNodes::Task& task, pb::Request request, auto connection,
                              auto done) {
     call_leader({task.node, nodes_[task.node].life}, {task.job}, std::move(request), connection, done);
@@ -143,10 +150,25 @@ void SimulatedCluster::depose(int64_t vacant_ms) {
   newly_doomed_.clear();
 }
 
+bool SimulatedCluster::begin_term(NodeId node) try {
+  if (keepers_) invariant(keepers_->elect(node) == stored_, "no confirmed write is undone");
+  epoch_ = keepers_ ? keepers_->epoch() : epoch_ + 1;
+  return true;
+} catch (const Error& error) {
+  if (env_) env_->log("cannot_lead", "n{}: {}", node, error.what());
+  next_election_ms_ = time_.now_ms() + heartbeat_ms(1);
+  return false;
+}
+
+std::function<void()> SimulatedCluster::back_up_etcd() {
+  return [this, go_back = keepers_->back_up_etcd()] {
+    if (go_back()) depose(0);
+  };
+}
+
 void SimulatedCluster::elect(NodeId node) {
   depose(0);
-  if (!nodes_[node].answers() || file_->nodes[node].drained) return;
-  ++epoch_;
+  if (!nodes_[node].answers() || file_->nodes[node].drained || !begin_term(node)) return;
   env_ = std::make_unique<Env>(*this);
   env_->self = node;
   env_->cluster = file_;
@@ -178,6 +200,7 @@ size_t SimulatedCluster::heartbeat_ticks() const {
 void SimulatedCluster::tick(size_t number) {
   read_sockets();
   watch_leader();
+  if (keepers_ && !keepers_->tick(leader_ && nodes_[last_leader_].answers())) depose(0);
   if (!leader_ && time_.now_ms() >= next_election_ms_) elect(static_cast<NodeId>(time_.below(nodes_.size())));
   for (auto& [node, bundles] : bundles_) {
     if (nodes_[node].answers()) bundles.reply_if_stalled(time_.now_ms(), heartbeat_ms(nodes_.size()));
@@ -208,6 +231,13 @@ bool SimulatedCluster::is_broken(NodeId node) const {
 void SimulatedCluster::drain(NodeId node) {
   ClusterFile file = *file_;
   file.nodes[node].drained = true;
+  file_ = std::make_shared<ClusterFile>(std::move(file));
+}
+
+void SimulatedCluster::name_racks(uint32_t racks) {
+  ClusterFile file = *file_;
+  for (NodeId node = 0; node < nodes_.size(); ++node)
+    file.nodes[node].rack = std::to_string(nodes_.machine_of(node) % racks);
   file_ = std::make_shared<ClusterFile>(std::move(file));
 }
 
@@ -296,6 +326,13 @@ void SimulatedCluster::submit(uint64_t job, const pb::JobSpec& spec, const Netwo
   request.mutable_submit()->set_job(job);
   *request.mutable_submit()->mutable_spec() = spec;
   ask(request, done);
+}
+
+void SimulatedCluster::append(uint64_t job, const pb::JobSpec& spec, const Network::Callback& done) {
+  pb::Request request;
+  request.mutable_begin_load()->set_job(job);
+  *request.mutable_begin_load()->mutable_spec() = spec;
+  ask(request, [=, this](const Reply& reply) { reply.error ? done(reply) : submit(job, spec, done); });
 }
 
 // ---- Calls from the leader ----

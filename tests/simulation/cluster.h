@@ -10,8 +10,11 @@
 // This folder runs the real leader on simulated time, nodes and catalogue. A seed decides everything.
 namespace prefixsort {
 
+class RealKeepers;
+
 // The catalogue, the elections, the network and the clients around one real leader at a time. The leader runs
-// on one of the nodes, and is paused or killed with it.
+// on one of the nodes, and is paused or killed with it. Nodes that run the real store run the real keepers
+// too.
 class SimulatedCluster {
  public:
   struct Hooks {
@@ -37,6 +40,9 @@ class SimulatedCluster {
   // Ends the term at once, and has this node lead if it can. The next election needs no call.
   void elect(NodeId node);
   void drain(NodeId node);
+  void name_racks(uint32_t racks);  // the machines take turns
+  // With real keepers: returns a function that has etcd lose the writes from now on, or all.
+  std::function<void()> back_up_etcd();
   // The leader's next write fails, and ends its term. The catalogue may have taken it all the same.
   void fail_next_write(bool taken) { failing_write_ = taken; }
   void lose_heartbeats(bool lost) { loses_heartbeats_ = lost; }
@@ -49,6 +55,8 @@ class SimulatedCluster {
   // As a client: asks whoever leads, until there is an answer.
   void ask(const pb::Request& request, const Network::Callback& done);
   void submit(uint64_t job, const pb::JobSpec& spec, const Network::Callback& done);
+  // The leader takes it for an append, but its input is files.
+  void append(uint64_t job, const pb::JobSpec& spec, const Network::Callback& done);
   // Before the first election, as an earlier leader would have.
   void write(const Records::Change& change);
 
@@ -74,6 +82,7 @@ class SimulatedCluster {
 
   size_t heartbeat_ticks() const;
   void tick(size_t number);
+  bool begin_term(NodeId node);
   void watch_leader();
   void depose(int64_t vacant_ms);
   void wake();
@@ -98,7 +107,8 @@ class SimulatedCluster {
   Hooks hooks_;
   StrainedMachines machines_{time_, nodes_.size()};
   std::shared_ptr<const ClusterFile> file_;
-  Catalog::Records stored_;
+  Catalog::Records stored_;  // with real keepers, what they must give each new leader
+  std::unique_ptr<RealKeepers> keepers_;
   std::mutex records_mutex_;
   std::optional<Records> records_;  // made from that when asked for
   std::optional<bool> failing_write_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace prefixsort {
 namespace {
 
@@ -13,8 +15,8 @@ pb::FileName as_kind(pb::FileName name, pb::Kind kind) {
 }  // namespace
 
 const pb::FileInfo* SimulatedDisk::find(const pb::FileName& name) const {
-  const auto found = files_.find(to_key(name));
-  return found == files_.end() ? nullptr : &found->second;
+  const auto found = files().find(to_key(name));
+  return found == files().end() ? nullptr : &found->second;
 }
 
 const pb::FileInfo* SimulatedDisk::find_parent(const pb::FileInfo& delta) const {
@@ -23,7 +25,7 @@ const pb::FileInfo* SimulatedDisk::find_parent(const pb::FileInfo& delta) const 
   return segment != nullptr ? segment : find(as_kind(delta.segment().parent(), pb::KIND_LAYER));
 }
 
-pb::Receipt SimulatedDisk::store(const pb::FileName& name, pb::FileInfo info) {
+pb::Receipt ModelDisk::store(const pb::FileName& name, pb::FileInfo info) {
   *info.mutable_name() = name;
   if (info.segment().has_parent()) parents_.insert(to_key(info.segment().parent()));
   pb::Receipt receipt;
@@ -33,7 +35,12 @@ pb::Receipt SimulatedDisk::store(const pb::FileName& name, pb::FileInfo info) {
   return receipt;
 }
 
-void SimulatedDisk::remove(const pb::FileName& name) {
+void ModelDisk::remove(const pb::DeleteFiles& order) {
+  if (order.fence() != fence_) fail(Fault::kStale, "the order to delete rests on an old inventory");
+  for (const pb::FileName& name : order.names()) remove(name);
+}
+
+void ModelDisk::remove(const pb::FileName& name) {
   const auto entry = files_.extract(to_key(name));
   if (!entry) return;
   changed_[entry.key()] = ++version_;
@@ -41,19 +48,25 @@ void SimulatedDisk::remove(const pb::FileName& name) {
   release_parent(entry.mapped());
 }
 
-void SimulatedDisk::release_parent(const pb::FileInfo& delta) {
+void ModelDisk::release_parent(const pb::FileInfo& delta) {
   const pb::FileName& parent = delta.segment().parent();
   if (parents_.extract(to_key(parent)) && !parents_.contains(to_key(parent)))
     remove(as_kind(parent, pb::KIND_LAYER));
 }
 
-void SimulatedDisk::replace(const Files& files) {
+void ModelDisk::erase() {
   files_.clear();
   parents_.clear();
-  for (const auto& [file, info] : files) store(info.name(), info);
 }
 
-pb::Inventory SimulatedDisk::inventory(uint64_t since) {
+std::function<void()> ModelDisk::back_up() {
+  return [this, files = files_] {
+    erase();
+    for (const auto& [file, info] : files) store(info.name(), info);
+  };
+}
+
+pb::Inventory ModelDisk::inventory(uint64_t since) {
   pb::Inventory inventory;
   inventory.set_version(version_);
   std::erase_if(changed_, [&](const auto& change) { return since == 0 || change.second <= since; });
@@ -70,7 +83,7 @@ pb::Inventory SimulatedDisk::inventory(uint64_t since) {
   return inventory;
 }
 
-void SimulatedDisk::cut_power() {
+void ModelDisk::cut_power() {
   std::erase_if(files_,
                 [](const auto& file) { return file.second.has_source() && !file.second.source().durable(); });
   changed_.clear();

@@ -1,5 +1,7 @@
 #include "simulation/faults.h"
 
+#include "simulation/real_disk.h"
+
 namespace prefixsort {
 
 void RandomFaults::heal_later(const std::function<void()>& heal) {
@@ -10,10 +12,10 @@ void RandomFaults::heal_later(const std::function<void()>& heal) {
   });
 }
 
-void RandomFaults::cut_power(NodeId node, const std::optional<SimulatedDisk::Files>& next_disk) {
+void RandomFaults::cut_power(NodeId node, const std::function<void()>& spoil_disk) {
   if (!nodes_[node].alive) return;
   judge_.remember(node);
-  if (next_disk) nodes_.alter(node).disk.replace(*next_disk);
+  if (spoil_disk) spoil_disk();
   nodes_.kill(node);
   nodes_.alter(node).paused = false;
   heal_later([=, this] { nodes_.restart(node); });
@@ -22,13 +24,13 @@ void RandomFaults::cut_power(NodeId node, const std::optional<SimulatedDisk::Fil
 void RandomFaults::strike(bool kills) {
   const NodeId node = any_node();
   const uint64_t kind = kills ? time_.below(10) : 4 + time_.below(4);
-  if (kind == 0) cut_power(node, std::nullopt);
+  if (kind == 0) cut_power(node);
   for (NodeId other = 0; other < nodes_.size(); ++other) {
     const bool unlucky = nodes_.machine_of(other) == unlucky_machine_;
-    if (kind == 1 && unlucky) cut_power(other, SimulatedDisk::Files());
+    if (kind == 1 && unlucky) cut_power(other, [&] { nodes_[other].disk.erase(); });
     if (kind == 2 && unlucky)
-      heal_later([=, this, backup = nodes_[other].disk.files()] { cut_power(other, backup); });
-    if (kind == 3) cut_power(other, std::nullopt);
+      heal_later([=, this, backup = nodes_[other].disk.back_up()] { cut_power(other, backup); });
+    if (kind == 3) cut_power(other);
   }
   if (kind == 3 || kind == 4) cluster_.elect(node);
   if (kind == 5 || kind == 6) {
@@ -42,6 +44,29 @@ void RandomFaults::strike(bool kills) {
   } else if (kind == 9 && nodes_.machines() > 3 && drained_ == kNoNode) {
     cluster_.drain(drained_ = node);
   }
+}
+
+std::string_view RandomFaults::strike_storage() {
+  // Rot just after a check can fool anyone.
+  constexpr int64_t kUnreadMs = 10'000;
+  const uint64_t kind = time_.below(4);
+  if (kind == 0) {
+    heal_later(cluster_.back_up_etcd());
+    return "losses of etcd";
+  }
+  const auto node = static_cast<NodeId>(unlucky_machine_);
+  auto& disk = dynamic_cast<RealDisk&>(nodes_[node].disk);
+  if (kind == 1) cut_power(node);
+  bool has_rotted = false;
+  for (uint64_t left = 1 + time_.below(6); left > 0; --left)
+    has_rotted |= disk.rot(nodes_[node].alive ? kUnreadMs : 0);
+  // An old disk may bring it back until then.
+  ++open_faults_;
+  time_.after(4 * kLongestMs, [this, &disk] {
+    --open_faults_;
+    disk.scrub();
+  });
+  return !has_rotted ? "" : (nodes_[node].alive ? "rot on a running node" : "rot on a stopped node");
 }
 
 }  // namespace prefixsort

@@ -15,13 +15,16 @@ class RandomFaults {
 
   // Without `kills`: only a pause, slowness or a change of leader.
   void strike(bool kills);
+  // Those that take the real store and keepers: rot, and an etcd that loses writes. Returns which it was, or
+  // nothing if it found nothing to strike.
+  std::string_view strike_storage();
   bool healed() const { return open_faults_ == 0; }
   NodeId drained() const { return drained_; }
   NodeId any_node() { return static_cast<NodeId>(time_.below(nodes_.size())); }
 
  private:
   void heal_later(const std::function<void()>& heal);
-  void cut_power(NodeId node, const std::optional<SimulatedDisk::Files>& next_disk);
+  void cut_power(NodeId node, const std::function<void()>& spoil_disk = {});
 
   Timeline& time_;
   SimulatedNodes& nodes_;

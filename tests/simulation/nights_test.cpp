@@ -3,15 +3,26 @@
 #include "job/budget/tally.h"
 #include "job/versions.h"
 #include "simulation/faults.h"
+#include "simulation/real_disk.h"
+#include "simulation/seeded_process.h"
 #include "simulation/test_seeds.h"
 
 namespace prefixsort {
 namespace {
 
-enum class Night : uint8_t { kRewritten, kAppended, kMerged, kUnchanged, kAllNew, kFromScratch, kTinyMerge };
+enum class Night : uint8_t {
+  kRewritten,
+  kAppended,
+  kMerged,
+  kUnchanged,
+  kAllNew,
+  kFromScratch,
+  kTinyMerge,
+  kAppend
+};
 
 // What chance alone seldom brings about.
-enum class Extra : uint8_t { kNone, kTinyMerges, kCancellations };
+enum class Extra : uint8_t { kNone, kTinyMerges, kCancellations, kRealStorage };
 
 // How often each thing has happened, over all seeds.
 using Tallies = std::map<std::string, size_t>;
@@ -44,6 +55,7 @@ class Chain {
         time_.after(time_.between_ms(0, 1000), [this] { cancel_last_job(); });
       });
     }
+    if (extra_ == Extra::kRealStorage) plan_storage_events(kSpanMs);
     // Readers go on for a while, and then their pins must lapse.
     const int64_t limit_ms = kSpanMs + (2 * RandomFaults::kLongestMs) + kReadingMs + kPinMs + 120'000;
     std::string mess = "the chain has not ended";
@@ -72,6 +84,24 @@ class Chain {
     return cluster_.records().tables().contains("table") ? cluster_.records().table("table") : none;
   }
 
+  void plan_storage_events(int64_t span_ms) {
+    const auto up_to = [&](uint64_t most, const std::function<void()>& event) {
+      for (uint64_t left = time_.below(most + 1); left > 0; --left)
+        time_.after(time_.between_ms(0, span_ms), event);
+    };
+    up_to(4, [this] { ++seen_[std::string(faults_.strike_storage())]; });
+    up_to(40, [this] {
+      const NodeId node = faults_.any_node();
+      if (nodes_[node].answers())
+        seen_["compactions"] += dynamic_cast<RealDisk&>(nodes_[node].disk).compact();
+    });
+    up_to(1, [this] { cluster_.name_racks(2 + time_.below(2)); });
+    up_to(12, [this] {
+      ++acts_;
+      submit(Night::kAppend);
+    });
+  }
+
   // ---- Clients ----
 
   // Tonight's keys are in one of several disjoint sets of buckets.
@@ -92,7 +122,7 @@ class Chain {
       return time_.below(4) == 0 ? new_keys(64, 40 * bucket_bytes) : new_keys(16, bucket_bytes / 4);
     };
     if (night == Night::kMerged) return {additions()};
-    if (night == Night::kTinyMerge) return {new_keys(time_.below(2) == 0 ? 128 : 16, 60)};
+    if (night >= Night::kTinyMerge) return {new_keys(time_.below(2) == 0 ? 128 : 16, 60)};
     if (night == Night::kAppended) files_.push_back(additions());
     if (night == Night::kRewritten) {
       for (const auto& [bucket, totals] : new_keys(16, bucket_bytes)) files_.front()[bucket] = totals;
@@ -107,22 +137,29 @@ class Chain {
   void submit(Night night) {
     const uint64_t id = 100 + jobs_.size();
     const std::vector<Buckets> files = files_for(night);
-    Job& job = jobs_[id] = {.merge = night == Night::kMerged || night == Night::kTinyMerge};
+    Job& job = jobs_[id] = {.merge = night == Night::kMerged || night >= Night::kTinyMerge};
     for (const Buckets& file : files) add_buckets(job.input, file);
     nodes_.set_input(id, {files, uint64_t{64} * count_, 0.3});
     pb::JobSpec spec = spec_of(pb::INPUT_SHARED);
     spec.set_merge(job.merge);
     spec.set_from_scratch(night == Night::kFromScratch);
     spec.set_keep(keep_);
+    spec.set_discard_appended(true);
     spec.set_mirror(time_.below(2) == 0 ? pb::MIRROR_AFTER_COMMIT
                                         : static_cast<pb::MirrorMode>(time_.below(3)));
     ++open_requests_;
-    cluster_.submit(id, spec, [=, this](const Reply& reply) {
+    const auto answered = [=, this](const Reply& reply) {
       --open_requests_;
       if (!reply.error) return;
-      EXPECT_TRUE(jobs_[id].merge && reply.error->fault() == Fault::kMissing) << reply.error->what();
+      const Fault fault = reply.error->fault();
+      EXPECT_TRUE(fault == Fault::kCancelled ? jobs_[id].cancelled
+                                             : jobs_[id].merge && fault == Fault::kMissing)
+          << reply.error->what();
       jobs_[id].ended = true;
-    });
+    };
+    if (night != Night::kAppend) return cluster_.submit(id, spec, answered);
+    spec.mutable_append();
+    cluster_.append(id, spec, answered);
   }
 
   void cancel_last_job() {
@@ -139,6 +176,7 @@ class Chain {
     const uint64_t before = current_version(table()).replaced();
     pb::Request request;
     request.mutable_rollback()->set_name("table");
+    request.mutable_rollback()->set_discard_appended(true);
     request.mutable_rollback()->set_request(time_.below(UINT64_MAX));
     if (time_.below(2) == 0) cluster_.fail_next_write(true);
     ++open_requests_;
@@ -218,7 +256,10 @@ class Chain {
         << "jobs commit in their order";
     Buckets expected = job.input;
     for (const auto& [id, earlier] : versions_) {
-      if (job.merge && earlier.number == version.replaced()) add_buckets(expected, earlier.keys);
+      // A row of appends is one version to a rollback.
+      const bool is_base =
+          record.is_append() ? id == record.base_job() : earlier.number == version.replaced();
+      if (job.merge && is_base) add_buckets(expected, earlier.keys);
     }
     Buckets keys;
     const std::vector<FileKey> segments = judge_.segments_of(record.id());
@@ -262,6 +303,18 @@ class Chain {
     return open;
   }
 
+  // Though there are two with nodes that are not drained.
+  bool is_in_one_rack(const FileKey& segment) {
+    std::set<std::string> racks;
+    std::set<std::string> holding;
+    for (NodeId node = 0; node < count_; ++node) {
+      const NodeConfig& config = cluster_.file().nodes[node];
+      if (!config.drained) racks.insert(config.rack);
+      if (nodes_[node].disk.files().contains(segment)) holding.insert(config.rack);
+    }
+    return racks.size() > 1 && holding.size() == 1;
+  }
+
   // In the end, the disks and the catalogue hold the kept versions and nothing else. Nothing if that is so.
   std::string find_mess() {
     if (!faults_.healed() || open_requests_ > 0 || !readers_.empty()) return "clients or faults are at work";
@@ -285,9 +338,12 @@ class Chain {
         segments.insert(segment);
         if (!unmirrored.contains(record.id()) && judge_.machines_with(segment) != 2)
           return fmt::format("a segment of job {} has {} copies", record.id(), judge_.machines_with(segment));
+        if (!unmirrored.contains(record.id()) && is_in_one_rack(segment))
+          return fmt::format("a segment of job {} is in one rack", record.id());
       }
     }
-    if (table().versions_size() > static_cast<int>(keep_ + (unmirrored.empty() ? 0 : 1)))
+    const auto is_of_job = [](const pb::Table::Version& one) { return one.last_append() != one.number(); };
+    if (std::ranges::count_if(table().versions(), is_of_job) > keep_ + (unmirrored.empty() ? 0 : 1))
       return "too many versions are kept";
     if (std::ssize(cluster_.records().jobs_with("plan")) != table().versions_size())
       return "a dead job's plan is kept";
@@ -320,7 +376,10 @@ class Chain {
   Timeline time_;
   const uint32_t count_ = 3 + time_.below(6);
   const uint32_t keep_ = 1 + time_.below(3);
-  SimulatedNodes nodes_{time_, count_, static_cast<uint32_t>(3 + time_.below(count_ - 2))};
+  const std::unique_ptr<SeededProcess> real_ =
+      extra_ == Extra::kRealStorage ? std::make_unique<SeededProcess>(time_) : nullptr;
+  SimulatedNodes nodes_{time_, count_, static_cast<uint32_t>(3 + time_.below(count_ - 2)),
+                        real_ ? real_->folder() : Path()};
   SimulatedCluster cluster_{
       time_,
       nodes_,
@@ -371,6 +430,16 @@ TEST_P(ChainsOfNights, SoAreThoseOfMergesThatLeaveMostRangesAlone) {
   });
   for (const char* event :
        {"gaps", "inherited gaps", "joined manifests", "more layers", "layers of dead versions"})
+    EXPECT_GT(seen[event], 2U) << "the chains no longer lead to " << event;
+}
+
+TEST_P(ChainsOfNights, SoAreThoseOnTheRealStoreAndKeepers) {
+  Tallies seen;
+  for_each_seed(100, [&](uint64_t seed) {
+    if (seed % kShards == GetParam()) Chain(seed, seen, Extra::kRealStorage).run();
+  });
+  for (const char* event :
+       {"losses of etcd", "rot on a running node", "rot on a stopped node", "compactions"})
     EXPECT_GT(seen[event], 2U) << "the chains no longer lead to " << event;
 }
 

@@ -3,6 +3,7 @@
 #include "base/keyed_hash.h"
 #include "format/key_block.h"
 #include "protocol/segment_names.h"
+#include "simulation/real_disk.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
@@ -65,6 +66,15 @@ bool is_task(const pb::Request& request) {
 
 }  // namespace
 
+SimulatedNodes::SimulatedNodes(Timeline& time, size_t count, uint32_t machines, Path folder)
+    : time_(time), machines_(machines), folder_(std::move(folder)) {
+  for (NodeId node = 0; node < count; ++node) {
+    std::unique_ptr<SimulatedDisk> disk = std::make_unique<ModelDisk>();
+    if (!folder_.empty()) disk = std::make_unique<RealDisk>(time, folder_of(node));
+    nodes_.push_back({.own_disk = std::move(disk)});
+  }
+}
+
 void SimulatedNodes::kill(NodeId node) {
   Node& dead = alter(node);
   dead.alive = false;
@@ -83,6 +93,7 @@ void SimulatedNodes::restart(NodeId node) { alter(node).alive = true; }
 pb::Heartbeat SimulatedNodes::take_heartbeat(NodeId node) {
   pb::Heartbeat heartbeat;
   heartbeat.set_inventory_version(nodes_[node].disk.version());
+  heartbeat.set_news_version(nodes_[node].disk.news_version());
   heartbeat.set_waiting_on(std::exchange(nodes_[node].waiting_on, kNoNode));
   heartbeat.set_cut_from(std::exchange(nodes_[node].cut_from, kNoNode));
   heartbeat.mutable_sent()->Resize(kCounters, 0);
@@ -145,10 +156,11 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
       return credits.SerializeAsString();
     }
     case pb::Request::kDeleteFiles:
-      if (request.delete_files().fence() != nodes_[node].disk.fence())
-        fail(Fault::kStale, "the order to delete rests on an old inventory");
-      for (const pb::FileName& name : request.delete_files().names()) alter(node).disk.remove(name);
+      alter(node).disk.remove(request.delete_files());
       return nodes_[node].disk.inventory(request.delete_files().since()).SerializeAsString();
+    case pb::Request::kCheckFiles:
+      check(node, request.check_files());
+      return {};
     case pb::Request::kCancel:
       cancel(node, job, request.cancel());
       return {};

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "base/file.h"
 #include "protocol/rpc.h"
 #include "simulation/disk.h"
 #include "simulation/keys.h"
@@ -12,7 +13,7 @@
 namespace prefixsort {
 
 // Nodes that answer the leader's requests as real ones do, but work on metadata instead of keys.
-// nodes.cpp has the requests that take no time, and tasks.cpp the rest.
+// nodes.cpp has the requests that take no time, and tasks.cpp and copies.cpp the rest.
 class SimulatedNodes {
  public:
   // Each task takes from 3/4 to 5/4 of its time here.
@@ -55,7 +56,8 @@ class SimulatedNodes {
     unsigned tasks_to_fail_late = 0;  // once they have pulled
     uint64_t life = 1;
     uint64_t epoch = 0;  // the latest that it has seen
-    SimulatedDisk disk;
+    std::unique_ptr<SimulatedDisk> own_disk;
+    SimulatedDisk& disk = *own_disk;
     NodeId waiting_on = kNoNode;
     NodeId cut_from = kNoNode;
     std::list<std::shared_ptr<Task>> tasks;
@@ -64,12 +66,14 @@ class SimulatedNodes {
     bool answers() const { return alive && !paused; }
   };
 
-  SimulatedNodes(Timeline& time, size_t count, uint32_t machines)
-      : time_(time), machines_(machines), nodes_(count) {}
+  // Given a folder, they run the real store in it.
+  SimulatedNodes(Timeline& time, size_t count, uint32_t machines, Path folder = {});
 
   size_t size() const { return nodes_.size(); }
   uint32_t machines() const { return machines_; }
   uint32_t machine_of(NodeId node) const { return node % machines_; }
+  const Path& folder() const { return folder_; }
+  Path folder_of(NodeId node) const { return folder_ / fmt::format("n{}", node); }
   const Node& operator[](NodeId node) const { return nodes_[node]; }
   Node& alter(NodeId node) {
     obstacles_.clear();
@@ -154,12 +158,14 @@ class SimulatedNodes {
   const pb::FileInfo& open(NodeId node, const pb::FileName& name) const;  // throws kMissing
   pb::Receipt store(NodeId node, const pb::FileName& name, pb::FileInfo info);
   pb::Receipt copy(NodeId from, NodeId to, const pb::FileName& name);
+  void check(NodeId node, const pb::CheckFiles& request);
   pb::Receipt send_recovery(NodeId target, pb::FileInfo segment, const pb::IdSet& covers);
   void end_tasks(NodeId node, Fault fault, const std::function<bool(const Task&)>& chosen);
   void end(const Shared& task, std::optional<Fault> fault, NodeId origin = kNoNode);
 
   Timeline& time_;
   uint32_t machines_;
+  Path folder_;
   Costs costs_;
   std::vector<double> range_work_ms_;
   std::vector<Node> nodes_;

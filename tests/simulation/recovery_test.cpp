@@ -607,7 +607,7 @@ TEST_F(Recovery, RunsThatWereNeverSyncedAreNoCopyAfterTheCommit) {
   // Another node loses the recovery files that stood in for those runs.
   for (const auto& [file, info] : SimulatedDisk::Files(nodes_[5].disk.files())) {
     if (info.name().kind() == pb::KIND_RECOVERY && !earlier[5].contains(file))
-      nodes_.alter(5).disk.remove(info.name());
+      dynamic_cast<ModelDisk&>(nodes_.alter(5).disk).remove(info.name());
   }
   run_for(10'000);
   EXPECT_TRUE(SurvivalJudge(nodes_, cluster_).survives_any_one_loss(kSimulatedJob));

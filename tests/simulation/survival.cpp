@@ -12,7 +12,7 @@ bool has_runs(const Disks& disks, uint64_t job, uint64_t source) {
   const auto disk = disks.find(origin_of(source));
   if (disk == disks.end()) return false;
   const auto found = disk->second.find({job, pb::KIND_SOURCE, source, 0});
-  return found != disk->second.end() && found->second.source().durable();
+  return found != disk->second.end() && found->second->source().durable();
 }
 
 // A range is there if some node has its segment, or has recovery files that stand in for all sources that are
@@ -20,14 +20,14 @@ bool has_runs(const Disks& disks, uint64_t job, uint64_t source) {
 bool recoverable(const Disks& disks, const FileKey& segment) {
   const uint64_t job = std::get<0>(segment);
   const uint64_t attempt = std::get<2>(segment);
-  return std::ranges::any_of(disks | std::views::values, [&](const SimulatedDisk::Files& disk) {
+  return std::ranges::any_of(disks | std::views::values, [&](const auto& disk) {
     if (disk.contains(segment)) return true;
     std::optional<std::set<uint64_t>> needed;
     const auto end = disk.lower_bound({job, pb::KIND_RECOVERY, attempt + 1, 0});
     for (auto at = disk.lower_bound({job, pb::KIND_RECOVERY, attempt, 0}); at != end; ++at) {
-      const Ids source_set = to_ids(at->second.segment().source_set());
+      const Ids source_set = to_ids(at->second->segment().source_set());
       if (!needed) needed.emplace(source_set.begin(), source_set.end());
-      for (const uint64_t source : to_ids(at->second.covers())) needed->erase(source);
+      for (const uint64_t source : to_ids(at->second->covers())) needed->erase(source);
     }
     return needed &&
            std::ranges::all_of(*needed, [&](uint64_t source) { return has_runs(disks, job, source); });
@@ -36,13 +36,26 @@ bool recoverable(const Disks& disks, const FileKey& segment) {
 
 }  // namespace
 
-Disks SurvivalJudge::disks() const {
+void SurvivalJudge::remember(NodeId node) {
+  Remembered& disk = last_of_life_[{node, nodes_[node].life}] = {nodes_[node].disk.files(), {}};
+  for (const FileKey& file : disk.files | std::views::keys) {
+    if (nodes_[node].disk.is_rotten(file)) disk.rotten.insert(file);
+  }
+}
+
+Disks SurvivalJudge::disks(bool without_rot) const {
   Disks disks;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (!cluster_.is_up(node)) continue;
     const uint64_t life = cluster_.leader()->context().registry.incarnation(node);
-    disks[node] = life == nodes_[node].life ? nodes_[node].disk.files() : last_of_life_.at({node, life});
-    std::erase_if(disks[node], [&](const auto& file) { return cluster_.is_doomed(node, file.first); });
+    const Remembered* earlier = life == nodes_[node].life ? nullptr : &last_of_life_.at({node, life});
+    auto& disk = disks[node];
+    for (const auto& [file, info] : earlier != nullptr ? earlier->files : nodes_[node].disk.files()) {
+      const bool is_rotten =
+          earlier != nullptr ? earlier->rotten.contains(file) : nodes_[node].disk.is_rotten(file);
+      if (!cluster_.is_doomed(node, file) && !(without_rot && is_rotten))
+        disk.emplace_hint(disk.end(), file, &info);
+    }
   }
   return disks;
 }
@@ -57,35 +70,43 @@ std::vector<FileKey> SurvivalJudge::segments_of(uint64_t job) const {
   return segments;
 }
 
-SurvivalJudge::Survivals SurvivalJudge::survivals(const std::vector<FileKey>& segments) const {
-  Survivals found;
-  Disks rest = disks();
+std::vector<uint32_t> SurvivalJudge::fatal_losses(Disks& disks, const FileKey& segment) const {
+  std::optional<uint32_t> holder;
+  for (const auto& [node, disk] : disks) {
+    if (!disk.contains(segment)) continue;
+    if (holder && *holder != nodes_.machine_of(node)) return {};
+    holder = nodes_.machine_of(node);
+  }
+  std::vector<uint32_t> fatal;
   for (uint32_t machine = 0; machine <= nodes_.machines(); ++machine) {
+    if (holder && machine != *holder) continue;
     Disks lost;
     for (NodeId node = 0; node < nodes_.size(); ++node) {
-      if (nodes_.machine_of(node) == machine) lost.insert(rest.extract(node));
+      if (nodes_.machine_of(node) == machine) lost.insert(disks.extract(node));
     }
-    for (const FileKey& segment : segments) {
-      if (recoverable(rest, segment)) found.emplace(segment, machine);
-    }
-    rest.merge(lost);
+    if (!recoverable(disks, segment)) fatal.push_back(machine);
+    disks.merge(lost);
   }
-  return found;
+  return fatal;
 }
 
 std::string SurvivalJudge::harm_of(const std::function<void()>& order,
                                    const std::vector<FileKey>& segments) const {
-  const Survivals before = survivals(segments);
+  Disks before = disks(true);
   order();
-  const Survivals after = survivals(segments);
-  for (const auto& [segment, machine] : before) {
-    if (after.contains({segment, machine})) continue;
+  Disks after = disks(true);
+  for (const FileKey& segment : segments) {
+    std::vector<uint32_t> fatal = fatal_losses(after, segment);
+    if (fatal.empty()) continue;
+    for (const uint32_t machine : fatal_losses(before, segment)) std::erase(fatal, machine);
+    if (fatal.empty()) continue;
     std::string text =
         fmt::format("segment {:x} of job {} no longer survives the loss of machine {} of {}; it is on",
-                    std::get<2>(segment), std::get<0>(segment), machine, nodes_.machines());
+                    std::get<2>(segment), std::get<0>(segment), fatal.front(), nodes_.machines());
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       if (!nodes_[node].disk.files().contains(segment)) continue;
-      text += fmt::format(" n{}{}{}", node, cluster_.is_up(node) ? "" : " (down)",
+      text += fmt::format(" n{}{}{}{}", node, cluster_.is_up(node) ? "" : " (down)",
+                          nodes_[node].disk.is_rotten(segment) ? " (rotten)" : "",
                           cluster_.is_doomed(node, segment) ? " (deleted)" : "");
     }
     return text;
@@ -94,8 +115,9 @@ std::string SurvivalJudge::harm_of(const std::function<void()>& order,
 }
 
 bool SurvivalJudge::survives_any_one_loss(uint64_t job) const {
-  const std::vector<FileKey> segments = segments_of(job);
-  return survivals(segments).size() == (nodes_.machines() + 1) * segments.size();
+  Disks now = disks();
+  return std::ranges::all_of(segments_of(job),
+                             [&](const FileKey& segment) { return fatal_losses(now, segment).empty(); });
 }
 
 size_t SurvivalJudge::machines_with(const FileKey& segment) const {

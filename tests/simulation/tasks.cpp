@@ -239,20 +239,6 @@ pb::Receipt SimulatedNodes::store(NodeId node, const pb::FileName& name, pb::Fil
   return receipt;
 }
 
-// As node/uploads/file_service.cpp does it.
-pb::Receipt SimulatedNodes::copy(NodeId from, NodeId to, const pb::FileName& name) {
-  pb::FileInfo info = open(from, name);
-  const pb::FileInfo* parent = nodes_[from].disk.find_parent(info);
-  if (parent == nullptr || nodes_[to].disk.find_parent(info) != nullptr) return store(to, name, info);
-  if (parent->name().kind() == pb::KIND_LAYER) {
-    info.mutable_segment()->clear_parent();
-    store(from, name, info);
-  } else {
-    copy(from, to, info.segment().parent());
-  }
-  return store(to, name, info);
-}
-
 pb::Receipt SimulatedNodes::send_recovery(NodeId target, pb::FileInfo segment, const pb::IdSet& covers) {
   *segment.mutable_covers() = covers;
   const pb::FileName name =

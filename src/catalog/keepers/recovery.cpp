@@ -317,9 +317,9 @@ void refuse_second_founding(const KeeperGroup& keepers, const ClusterFile& clust
          names_of(keepers, members), names_of(keepers, elders), served_file(cluster).filename().string());
 }
 
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own,
+Recovered recover(const KeeperGroup& keepers, OrderedRecords& store, const ClusterFile& cluster, Founding own,
                   const Catalog::Lasting& lasting) {
-  EtcdStore::Contents in_etcd = store.load();
+  OrderedRecords::Contents in_etcd = store.load();
   const uint64_t etcd_epoch = in_etcd.is_damaged ? 0 : in_etcd.head.epoch;
   const std::string etcd_config = in_etcd.records.contains(kConfigKey) ? in_etcd.records[kConfigKey] : "";
   const Founding etcd_founding =
@@ -394,7 +394,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
     // No earlier head was this one, so no delayed request can take effect in the emptied store.
     const Stamp emptied{0, epoch};
     store.clear(in_etcd.head, emptied);
-    store.write(emptied, result.head, result.records, {});
+    store.write(emptied, result.head, result.records, {}, {});
   }
   result.records.erase(kConfigKey);
   return result;

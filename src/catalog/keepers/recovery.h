@@ -22,7 +22,7 @@ struct Recovered {
 // it in etcd under a new epoch. Throws kUnreachable if too few keepers answer. A catalogue
 // that does not name its keepers yet has those of the cluster file. `own` is the founding of this node's
 // folder.
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own,
+Recovered recover(const KeeperGroup& keepers, OrderedRecords& store, const ClusterFile& cluster, Founding own,
                   const Catalog::Lasting& lasting);
 
 // Throws if this catalogue was begun under an outdated cluster file, by hosts that did not know of the
