@@ -120,6 +120,8 @@ paths:
         - {name: remove, in: query, schema: {$ref: "#/components/schemas/Remove"}}
         - {name: remove_prefix, in: query, schema: {$ref: "#/components/schemas/RemovePrefix"}}
         - &discard {name: discard_appended, in: query, description: Allows the loss of appended lines, schema: {type: boolean}}
+        - {name: keep_removed, in: query, schema: {$ref: "#/components/schemas/KeepRemoved"}}
+        - {name: undo_removals, in: query, schema: {$ref: "#/components/schemas/UndoRemovals"}}
         - &from_scratch {name: from_scratch, in: query, schema: {$ref: "#/components/schemas/FromScratch"}}
         - {name: part_size, in: query, schema: {$ref: "#/components/schemas/PartSize"}}
         - {name: mirror, in: query, schema: {$ref: "#/components/schemas/Mirror"}}
@@ -626,9 +628,13 @@ components:
         remove: {$ref: "#/components/schemas/Remove"}
         remove_prefix: {$ref: "#/components/schemas/RemovePrefix"}
         discard_appended: {type: boolean}
+        keep_removed: {$ref: "#/components/schemas/KeepRemoved"}
+        undo_removals: {$ref: "#/components/schemas/UndoRemovals"}
         from_scratch: {$ref: "#/components/schemas/FromScratch"}
     Remove: {type: array, items: {type: string}, description: Keys of which every copy is left out}
     RemovePrefix: {type: array, items: {type: string}, description: Keys that start so are left out}
+    KeepRemoved: {type: boolean, default: false, description: Leave out what merges and deletes have removed}
+    UndoRemovals: {type: boolean, default: false, description: "Take such keys back, and forget their removal"}
     FromScratch: {type: boolean, default: false, description: Use nothing of the current version}
     JobState:
       type: object
@@ -677,6 +683,12 @@ components:
         base_version: {type: integer, description: "The version that was reused, or 0"}
         changed: {type: object, required: [added, removed], additionalProperties: {type: integer}}
         changed_exact: {type: boolean, description: "If false, both counts may be too high, by the same number"}
+        removals:
+          type: object
+          properties:
+            kept_out: {type: integer, description: Keys that keep_removed left out}
+            remembered: {type: boolean, description: False if the table has had too many to remember}
+        merged_keys_at_risk: {type: integer, description: "If it dropped keys, how many merges had added since the last submit"}
         unchecked_objects: {type: integer, description: S3 objects that had no checksum to compare}
         files_reused: {type: integer}
         files_unused: {type: string, description: "Why it read the files of its base again, if it did"}

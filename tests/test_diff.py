@@ -34,7 +34,7 @@ def test_any_two_versions_of_a_chain(shared_cluster, name, tmp_path, draw):
         shared_cluster.run("merge", name, "--remove", tmp_path / "gone", *prefix, stdin=keys)
         if night == 6:
             shared_cluster.run("rollback", name, 3)
-    submit(shared_cluster, name, "--from-scratch", keys=draw(30_000)[100:] + draw(100, 9))
+    submit(shared_cluster, name, "--from-scratch", "--undo-removals", keys=draw(30_000)[100:] + draw(100, 9))
     shared_cluster.run("append", name, stdin=as_lines(draw(10, 10)))
     versions = [
         f"{name}@{each['version']}" for each in shared_cluster.json("versions", name, "--json")["versions"]

@@ -245,7 +245,7 @@ def test_a_rebuild_cannot_bring_a_takedown_back(nights):
         assert report["dropped"]["removed"] == len(keys) - len(kept)
     nights.submit(keys)
     nights.merge([keys[0], b"new"], *options, kept=[*kept, b"new"])
-    nights.submit(keys)
+    nights.submit(keys, "--undo-removals")
 
 
 def test_merge_adds_and_removes(nights):
@@ -323,12 +323,12 @@ def test_any_chain_of_nights_matches_a_multiset(nights, seed):
                     path.unlink()
                 gone = Counter(rng.sample(keys, len(keys) // rng.choice([4, 100])))
                 keys = [*(Counter(keys) - gone).elements(), *some_keys()]
-                nights.rewrite(keys, *options)
+                nights.rewrite(keys, "--undo-removals", *options)
             case "append":
                 added = some_keys()
                 nights.write(f"night{night}", added)
                 keys += added
-                nights.submit(keys, *options)
+                nights.submit(keys, "--undo-removals", *options)
             case "merge":
                 nights.merge(some_keys() + rng.sample(keys, 20), *options)
             case "remove":

@@ -73,6 +73,14 @@ def test_a_bad_line_refuses_the_post_unless_it_may_be_skipped(collection):
     assert collection.years() == [2005, 2009, 2020, 2030]
 
 
+def test_skipping_loses_no_file_that_lacks_its_line_ends(collection):
+    lines = [f'org,a)/{page} 2030 {{"url": "http://a.org/{page}", "offset": "1"}}' for page in "abc"]
+    for text in "\r".join(lines), "".join(lines), "x" * (2 << 20), lines[0] + "\n" + "\r".join(lines):
+        assert "LF" in collection.post(text, "?badLines=skip", status=400)["error"]
+    assert collection.years("a.org/*") == []
+    assert collection.post(" CDX N b a\n\n", "?badLines=skip") == b"Added 0 records\n"
+
+
 def test_queries_have_outbacks_meanings(collection):
     assert collection.years(sort="closest", closest="2019") == [2020, 2009, 2005]
     assert (

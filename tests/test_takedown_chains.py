@@ -75,6 +75,7 @@ class Chain:
 
     def submit(self, *options):
         keys = [key for keys in self.input.values() for key in keys]
+        options += ("--undo-removals",)
         return self.commit(self.run_job("submit", self.source, "*", options), self.shown(keys), len(keys))
 
     def rewrite(self):

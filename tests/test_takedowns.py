@@ -37,6 +37,26 @@ def take_down(cluster, table, *words, listed=LISTED):
     return cluster.run("takedown", "add", table, *words, stdin=as_lines(listed)).stdout.decode().strip()
 
 
+@pytest.mark.parametrize("is_file", [False, True])
+def test_what_takedowns_drop_is_no_shrinkage_but_excuses_none(nodes, name, is_file):
+    def night(keys):
+        if is_file:
+            (nodes.inputs / name).write_bytes(as_lines(keys))
+        words = [nodes.inputs / name] * is_file
+        return nodes.run("submit", name, "--max-shrink=5", *words, stdin=as_lines(keys), check=False)
+
+    keys = sorted(KEYS + KEYS[1500:3000])
+    night(keys)
+    take_down(nodes, name, "--prefix", PREFIX)
+    assert b"would shrink by 10%" in night(keys[450:]).stderr
+    assert night(keys).returncode == 0
+    nodes.run("merge", name, "/dev/null")
+    take_down(nodes, name, "--prefix", "org,z)")
+    assert night(keys[300:]).returncode == 1
+    assert night(keys).returncode == 0 and len(read(nodes, name)) == 3000
+    assert night(keys[300:]).returncode == 1
+
+
 def test_no_read_of_any_version_gives_the_keys(nodes, name):
     api, path = Api(nodes, node=1), f"/v1/tables/{name}"
     for keys in (KEYS + LISTED, KEYS):

@@ -7,9 +7,11 @@
 #include "backup/steps.h"
 #include "base/checksum.h"
 #include "client/exporting/output_roots.h"
+#include "client/jobs.h"
 #include "client/reading/open_table.h"
 #include "client/takedowns.h"
 #include "client/versions.h"
+#include "delta/marks.h"
 #include "job/versions.h"
 #include "protocol/ids.h"
 #include "protocol/names.h"
@@ -300,8 +302,18 @@ class Attempt {
     return list;
   }
 
+  void gather_marks(pb::BackupStep::Publish& publish) {
+    const pb::MarkLog marks = fetch_job(client_, backup_.job(), 0).record().inheritance().marks();
+    backup_.set_lost_marks(marks.lost());
+    if (marks.last() == 0) backup_.clear_marks();
+    for (pb::MarkStep& step : fetch_mark_steps(
+             marks.last(), [&](const pb::Request& request) { return client_.ask<pb::MarkRecord>(request); }))
+      *publish.mutable_marks()->add_steps() = std::move(step);
+  }
+
   bool publish() {
     pb::BackupStep::Publish& publish = *steps_.step.mutable_publish();
+    gather_marks(publish);
     list_spans(*publish.mutable_spans());
     const pb::TakedownList& list = *publish.mutable_takedowns() = gather_takedowns();
     int64_t until_ms = 0;

@@ -130,6 +130,7 @@ void clear_unneeded(const BackupPlace& place, const pb::BackupIndex& index, Chor
   for (const pb::Backup& backup : index.backups()) {
     numbers.insert(backup.number());
     named.insert({BackupPlace::name_of(backup.spans()), BackupPlace::name_of(backup.takedowns())});
+    if (backup.has_marks()) named.insert(BackupPlace::name_of(backup.marks()));
     pb::BackupSpans all;
     if (!chores.attempt([&] { all = parse<pb::BackupSpans>(place.read(backup.spans())); }))
       unknown = backup.number();
@@ -201,6 +202,7 @@ pb::BackupReply read_backup(const BackupPlace& place, const pb::Backup& backup) 
   pb::BackupReply reply;
   *reply.mutable_spans() = parse<pb::BackupSpans>(place.read(backup.spans()));
   *reply.mutable_takedowns() = parse<pb::TakedownList>(place.read(backup.takedowns()));
+  if (backup.has_marks()) *reply.mutable_marks() = parse<pb::MarkRecord>(place.read(backup.marks()));
   std::set<std::string> models;
   for (const pb::BackupSpan& span : reply.spans().spans()) {
     if (span.has_model() && models.insert(BackupPlace::name_of(span.model())).second)
@@ -225,6 +227,7 @@ pb::BackupReply survey_backup(const BackupPlace& place, const pb::Backup& backup
       *reply.mutable_takedowns() =
           parse<pb::TakedownList>(place.read(backup.takedowns()));  // even if the rest is lost
       reply = read_backup(place, backup);
+      reply.clear_marks();
     }
   } catch (const Error& error) {
     reply.set_warning(as_damage(error).what());
@@ -266,6 +269,7 @@ pb::BackupReply publish_backup(const BackupPlace& place, const pb::BackupStep::P
   if (highest_number(top_names(place)) + 1 == backup.number()) {
     store(step.spans().SerializeAsString(), *backup.mutable_spans());
     store(step.takedowns().SerializeAsString(), *backup.mutable_takedowns());
+    if (step.has_marks()) store(step.marks().SerializeAsString(), *backup.mutable_marks());
     check_is_whole(place, backup);
     place.write_note_once(name, index.SerializeAsString(), format);
   }

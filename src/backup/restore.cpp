@@ -5,6 +5,7 @@
 #include "backup/span_plan.h"
 #include "backup/steps.h"
 #include "client/jobs.h"
+#include "client/marks.h"
 #include "client/reading/open_table.h"
 #include "client/takedowns.h"
 
@@ -100,6 +101,10 @@ pb::Submit prepare_restore(ClusterClient& client, pb::JobSpec spec, const Restor
   try {
     *submit.mutable_plan()->mutable_takedowns() =
         stage_missing_takedowns(client, spec.table(), contents.takedowns(), submit.job());
+    const auto& steps = contents.marks().steps();
+    pb::MarkLog marks = stage_marks(client, submit.job(), {steps.begin(), steps.end()});
+    if (backup.lost_marks()) marks.set_lost(true);
+    if (marks.ByteSizeLong() > 0) *submit.mutable_new_marks() = marks;
   } catch (const Error& error) {
     fail_load(client, submit.job(), error);
     if (error.fault() != Fault::kBadInput) throw;

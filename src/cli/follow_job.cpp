@@ -75,6 +75,20 @@ void print_summary(const Json& report) {
     tell("  {}{} of {} matched nothing", listed["exact"] ? "" : "at least ",
          format_count(listed["unmatched"]), format_count(listed["keys"], "listed key"));
   }
+  if (const uint64_t keys = report["removals"]["kept_out"]; keys > 0)
+    tell("  --keep-removed left out {} that a merge or a delete had removed", format_count(keys, "key"));
+  if (report["removals"]["remembered"] == false) {
+    tell(
+        "warning: the table has had more removals than it can remember, so its next submit needs "
+        "--undo-removals");
+  }
+  if (const uint64_t keys = report["merged_keys_at_risk"]; keys > 0) {
+    tell(
+        "warning: merges had added {} since the last submit, and this one {} keys. Those that its input "
+        "lacks "
+        "may exist nowhere else; `prefixsort diff` shows them while the version before is kept",
+        format_count(keys, "key"), report["base_version"] > 0 ? "dropped" : "may have dropped");
+  }
   warn_of_unchecked(report["unchecked_objects"]);
   if (const std::vector<std::string> crashed = report["crashed"]; !crashed.empty())
     tell("  {} restarted or went missing, so the bound does not apply", fmt::join(crashed, ", "));

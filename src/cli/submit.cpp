@@ -197,6 +197,12 @@ void define_sorting_command(CLI::App& command, bool merge) {
                "Leave out every copy of the keys in this file");
   add_repeated(command, "--remove-prefix", options.removed_prefixes, "P",
                "Leave out the keys that start with this");
+  if (!merge) {
+    command.add_flag("--keep-removed", request.keep_removed,
+                     "Leave out what merges and deletes have removed");
+    command.add_flag("--undo-removals", request.undo_removals,
+                     "Take those keys back, and forget their removal");
+  }
   command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");
   command.add_flag("--skip-cdx-header", request.skip_cdx_header,
                    "Drop the header lines of CDX and CDXJ files");

@@ -48,6 +48,12 @@ void set_guards(const JobRequest& request, pb::JobSpec& spec) {
   constexpr uint32_t kMostKept = 1000;
   spec.set_allow_empty(request.allow_empty);
   spec.set_discard_appended(request.discard_appended);
+  spec.set_keep_removed(request.keep_removed);
+  spec.set_undo_removals(request.undo_removals);
+  if (request.keep_removed && request.undo_removals)
+    fail(Fault::kUsage, "give either --keep-removed or --undo-removals");
+  if (request.merge && (request.keep_removed || request.undo_removals))
+    fail(Fault::kUsage, "--keep-removed and --undo-removals go only with submit");
   if (std::string_view percent = request.max_shrink; !percent.empty()) {
     if (percent.ends_with('%')) percent.remove_suffix(1);
     spec.set_max_shrink_percent(parse_number("--max-shrink", percent, 0.0, 100.0));

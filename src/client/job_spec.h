@@ -25,6 +25,8 @@ struct JobRequest {
   std::string request_id;
   bool allow_empty = false;
   bool discard_appended = false;
+  bool keep_removed = false;
+  bool undo_removals = false;
   bool merge = false;
   bool from_scratch = false;
   bool unique = false;

@@ -211,6 +211,27 @@ bool RemovalLists::goes_by_range(const pb::TableSummary& table) const {
          !has_marked_key(keys_);
 }
 
+MarkSteps RemovalLists::marks(const std::string& secret, uint64_t most_bytes) const {
+  constexpr uint64_t kStepBytes = 64 << 10;
+  MarkSteps steps;
+  uint64_t bytes = 0;
+  auto step_for = [&, step_end = uint64_t{0}](uint64_t more_bytes) mutable -> pb::MarkStep& {
+    if (bytes >= step_end) {
+      steps.emplace_back().set_secret(secret);
+      step_end = bytes + kStepBytes;
+    }
+    bytes += more_bytes;
+    return steps.back();
+  };
+  for (SliceCursor key(keys_, {}); bytes <= most_bytes && key.next();)
+    append_mark(secret, key.entry().key, *step_for(kMarkBytes).mutable_removed());
+  for (const std::string& prefix : prefixes_) {
+    const std::string mark = prefix_mark(secret, prefix);
+    step_for(mark.size()).add_prefixes(mark);
+  }
+  return steps;
+}
+
 ChunkSource RemovalLists::chunks(pb::TableView table) const {
   // Every node fetches all chunks of a list that is not cut by range, so those are few.
   constexpr uint64_t kWholeChunks = 16;

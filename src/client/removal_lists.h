@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "delta/marks.h"
 #include "exchange/origin/source_runs.h"
 #include "input/line_reader.h"
 #include "load/store_chunks.h"
@@ -32,6 +33,8 @@ class RemovalLists {
   // The prefixes and then the keys. With the view of a table, which has its splitters, chunks of keys end
   // where its ranges do, and ask for those ranges' holders. This must outlive the result.
   ChunkSource chunks(pb::TableView table) const;
+  // Their marks, cut short once those take over `most_bytes`.
+  MarkSteps marks(const std::string& secret, uint64_t most_bytes) const;
 
  private:
   Path scratch_;

@@ -8,6 +8,7 @@
 #include "catalog/config/copy_sets.h"
 #include "client/jobs.h"
 #include "client/known_files.h"
+#include "client/marks.h"
 #include "client/show_loader.h"
 #include "client/status.h"
 #include "client/upload_digest.h"
@@ -291,6 +292,11 @@ void Upload::store_removals(const RemovalLists& lists, const UploadOptions& opti
         spec_.merge() && lists.is_long() ? view_ranges(client_, spec_.table()) : pb::TableView();
     if (!lists.goes_by_range(table.summary())) table.Clear();
     store_chunks_of(lists.chunks(std::move(table)), options);
+    // A post removes only the lines that its own replace.
+    if (!spec_.merge() || spec_.has_append()) return;
+    const uint64_t most_bytes = most_mark_bytes(client_.cluster().memory_bytes);
+    *submit_.mutable_new_marks() =
+        stage_marks(client_, job_, lists.marks(fetch_mark_secret(client_, spec_.table()), most_bytes));
   });
 }
 

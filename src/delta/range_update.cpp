@@ -252,7 +252,7 @@ void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals,
     const Ordinals place = seeker.ordinals_of(key);
     const uint64_t held = place.end - place.begin;
     uint64_t count = held + added;
-    if (filter && filter->removes(key)) {
+    if (filter && filter->removes(key, count)) {
       left_out.add(key, std::exchange(count, 0));
       input_left_out += added;
     }
@@ -326,7 +326,7 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
     const uint64_t held = merge.in_left() ? base.entry().count : 0;
     uint64_t count = held > 0 ? less_dropped(counts.of_next(held), base) : 0;
     if (merge.in_right()) count += added.entry().count;
-    if (filter && filter->removes(merge.key())) {
+    if (filter && filter->removes(merge.key(), count)) {
       left_out.add(merge.key(), std::exchange(count, 0));
       if (merge.in_right()) input_left_out += added.entry().count;
     }

@@ -25,9 +25,10 @@ std::optional<std::string_view> HiddenKeyMatcher::first_suspect(std::string_view
 }
 
 // A prefix that lies far below `from` can still match, so those are read from the start.
-RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
+RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from, const Marks* marks)
     : listed_({removals.keys, {from}}, {removals.prefixes, {}}),
       taken_down_(removals.taken_down),
+      marks_(marks),
       hashes_matches_(removals.hashes_matches) {
   static const SourceRuns no_prefixes;
   const std::string least = with_mark(from);
@@ -36,13 +37,14 @@ RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
 }
 
 std::optional<std::string_view> RemovalFilter::first_suspect(std::string_view least) {
+  invariant(marks_ == nullptr, "a hash may be of any key");
   const auto suspect = first_of(listed_.first_suspect(least), taken_down_.first_suspect(least));
   const auto marked = marked_ ? marked_->first_suspect(with_mark(least)) : std::nullopt;
   if (!marked || !marked->starts_with(kByteOrderMark)) return suspect;
   return first_of(suspect, std::optional(marked->substr(kByteOrderMark.size())));
 }
 
-bool RemovalFilter::removes(std::string_view key) {
+bool RemovalFilter::removes(std::string_view key, uint64_t copies) {
   const std::optional<std::string_view> listed = listed_.seek(key);
   if (listed == key) {
     matches_.set_keys(matches_.keys() + 1);
@@ -51,7 +53,15 @@ bool RemovalFilter::removes(std::string_view key) {
     if (key.starts_with(kByteOrderMark)) matches_.set_with_mark(true);
     return true;
   }
-  if (listed_.has_prefix_of(key) || taken_down_.matches(key)) return true;
+  if (listed_.has_prefix_of(key)) return true;
+  if (taken_down_.matches(key)) {
+    matches_.set_taken_down(matches_.taken_down() + copies);
+    return true;
+  }
+  if (marks_ != nullptr && marks_->covers(key)) {
+    matches_.set_marked(matches_.marked() + copies);
+    return true;
+  }
   // An empty line of a CRLF list is not held against a table that has the empty key.
   if (!key.empty() && goes_on_with_cr(listed, key) && !matches_.has_near_miss())
     matches_.set_near_miss(std::string(key.substr(0, kShownKeyBytes)));

@@ -2,6 +2,7 @@
 
 #include "delta/hidden_keys.h"
 #include "delta/hidden_urls.h"
+#include "delta/marks.h"
 #include "exchange/origin/source_runs.h"
 #include "strings/pair_merge.h"
 
@@ -76,10 +77,10 @@ struct Removals {
 // Tells which of some ascending and distinct keys are left out.
 class RemovalFilter {
  public:
-  // No key may be below `from`. The removals must outlive it.
-  RemovalFilter(const Removals& removals, const std::string& from);
+  // No key may be below `from`. The removals must outlive it, and so must any marks.
+  RemovalFilter(const Removals& removals, const std::string& from, const Marks* marks = nullptr);
 
-  bool removes(std::string_view key);
+  bool removes(std::string_view key, uint64_t copies = 1);
   // For keys from `least` up to this one, `removes` would say no and note nothing. Calls must ascend too.
   std::optional<std::string_view> first_suspect(std::string_view least);
   const pb::Matches& matches() const { return matches_; }
@@ -88,6 +89,7 @@ class RemovalFilter {
   KeyMatcher<SliceCursor> listed_;
   std::optional<KeyMatcher<SliceCursor>> marked_;  // those behind a byte order mark, if there are any
   HiddenKeyMatcher taken_down_;
+  const Marks* marks_;
   bool hashes_matches_;
   pb::Matches matches_;
 };
@@ -102,13 +104,14 @@ struct FilteredRun {
 
 // Calls `visit(entry, prefix)` for each key that stays. None is below `from`, and `removals` may be null.
 template <typename Cursor, typename Visit>
-FilteredRun for_each_kept(Cursor& keys, const Removals* removals, const std::string& from, Visit visit) {
+FilteredRun for_each_kept(Cursor& keys, const Removals* removals, const std::string& from, Visit visit,
+                          const Marks* marks = nullptr) {
   struct Kept {
     bool next() {
       while (keys.next()) {
         const Entry& entry = keys.entry();
         lcp.pass(entry.lcp);
-        if (!filter || !filter->removes(entry.key)) {
+        if (!filter || !filter->removes(entry.key, entry.count)) {
           current = {entry.key, lcp.take(), entry.count};
           return true;
         }
@@ -124,7 +127,7 @@ FilteredRun for_each_kept(Cursor& keys, const Removals* removals, const std::str
     SkippingLcp lcp;
     Entry current;
   } kept{keys};
-  if (removals != nullptr) kept.filter.emplace(*removals, from);
+  if (removals != nullptr) kept.filter.emplace(*removals, from, marks);
   for_each_with_prefix(kept, [&](const Entry& entry, size_t prefix) {
     visit(entry, prefix);
     kept.run.kept.add(entry.key, entry.count);

@@ -41,6 +41,8 @@ std::map<std::string_view, bool*> flag_options(JobRequest& request) {
           {"skip_cdx_header", &request.skip_cdx_header},
           {"allow_empty", &request.allow_empty},
           {"discard_appended", &request.discard_appended},
+          {"keep_removed", &request.keep_removed},
+          {"undo_removals", &request.undo_removals},
           {"from_scratch", &request.from_scratch}};
 }
 

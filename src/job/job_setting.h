@@ -85,7 +85,11 @@ struct JobSetting {
     return record.spec().merge() && plan && plan->has_gaps() && base &&
            base->version.items() >= record.nodes();
   }
-  bool has_removals() const { return !record.spec().removals_digest().empty() || record.has_takedowns(); }
+  // Only origins apply these, since no version has a key that its marks cover. See delta/marks.h.
+  bool obeys_marks() const { return record.has_marks() && !record.spec().merge(); }
+  bool has_removals() const {
+    return !record.spec().removals_digest().empty() || record.has_takedowns() || obeys_marks();
+  }
   bool removes_from_base() const { return extends_base() && has_new_removals(); }
   // That the base's keys have not had already.
   bool has_new_removals() const {

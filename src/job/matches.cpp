@@ -40,6 +40,10 @@ MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const p
 void MatchCount::add(const pb::Matches& matches) {
   hashes_.insert(matches.hashes().begin(), matches.hashes().end());
   most_unhashed_ += matches.keys() - matches.hashes_size();
+  signs_.set_taken_down(signs_.taken_down() + matches.taken_down());
+  signs_.set_marked(signs_.marked() + matches.marked());
+  if (matches.has_revived()) signs_.mutable_revived();  // which may be long, so only that there is one
+  if (matches.revives_too_many()) signs_.set_revives_too_many(true);
   if (matches.with_cr()) signs_.set_with_cr(true);
   if (matches.with_mark()) signs_.set_with_mark(true);
   if (has_mark_ && matches.near_miss().starts_with(kByteOrderMark))

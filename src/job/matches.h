@@ -22,6 +22,8 @@ class MatchCount {
   void check() const;
   void describe(pb::Report& report) const;
   pb::Matches sum() const;
+  // What takedowns and marks have left out.
+  const pb::Matches& unlisted() const { return signs_; }
 
  private:
   MatchCount() = default;
@@ -34,7 +36,7 @@ class MatchCount {
   bool has_mark_ = false;
   bool misses_by_mark_ = false;  // a key stays that is listed behind a byte order mark
   std::string inner_cr_;
-  pb::Matches signs_;  // of CRs
+  pb::Matches signs_;  // all but the listed keys themselves
 };
 
 }  // namespace prefixsort

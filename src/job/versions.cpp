@@ -16,24 +16,16 @@ bool is_append(const pb::Table::Version& version) {
   return version.last_append() != 0 && version.last_append() == version.number();
 }
 
+uint64_t line_of(const pb::Table::Version& version) {
+  if (version.has_line()) return version.line();
+  return is_append(version) ? version.replaced() : version.number();
+}
+
 Ids numbers_of(const pb::Table& table) {
   Ids numbers;
   for (const pb::Table::Version& version : table.versions()) numbers.push_back(version.number());
   std::ranges::sort(numbers);
   return numbers;
-}
-
-// No other kept version will do in its place: that one may have been rolled back, or be much older.
-uint64_t version_before(const pb::Table& table, const std::string& name) {
-  const pb::Table::Version current = current_version(table);
-  const Ids kept = numbers_of(table);
-  if (std::ranges::binary_search(kept, current.replaced())) return current.replaced();
-  if (kept.front() == current.number()) {
-    fail(Fault::kMissing, "no version of {} before {} is kept; `prefixsort versions {}` lists them", name,
-         current.number(), name);
-  }
-  fail(Fault::kMissing, "version {} of {}, which {} replaced, is no longer kept; name one of {}",
-       current.replaced(), name, current.number(), fmt::join(kept, ", "));
 }
 
 // A rollback may pass over millions of appends, so these never list a set's numbers one by one.
@@ -61,6 +53,33 @@ pb::IdSet undone_by(const pb::Table::Version& version) {
   pb::IdSet undone = version.undone();
   if (!is_append(version)) add_between(undone, version.replaced(), version.number());
   return undone;
+}
+
+// An append may have taken the place of others, of which the last is the highest that was not rolled back.
+uint64_t replaced_by(const pb::Table::Version& version) {
+  if (!is_append(version)) return version.replaced();
+  const auto& stretches = version.undone().stretches();
+  uint64_t end = std::accumulate(stretches.begin(), stretches.end(), uint64_t{0});
+  uint64_t number = version.number() - 1;
+  for (int at = stretches.size() - 1; at > 0 && number < end; at -= 2) {
+    number = std::min(number, end - stretches[at] - 1);
+    end -= stretches[at] + stretches[at - 1];
+  }
+  return number;
+}
+
+// No other kept version will do in its place: that one may have been rolled back, or be much older.
+uint64_t version_before(const pb::Table& table, const std::string& name) {
+  const pb::Table::Version current = current_version(table);
+  const uint64_t replaced = replaced_by(current);
+  const Ids kept = numbers_of(table);
+  if (std::ranges::binary_search(kept, replaced)) return replaced;
+  if (kept.front() == current.number()) {
+    fail(Fault::kMissing, "no version of {} before {} is kept; `prefixsort versions {}` lists them", name,
+         current.number(), name);
+  }
+  fail(Fault::kMissing, "version {} of {}, which {} replaced, is no longer kept; name one of {}", replaced,
+       name, current.number(), fmt::join(kept, ", "));
 }
 
 // A later append carries on an earlier one unless a submit or a rollback came between them.
@@ -131,6 +150,7 @@ void add_version(pb::Table& table, uint64_t job, const pb::JobSpec& spec) {
   if (spec.has_append()) add_between(undone, replaced.number(), version.number());
   if (!undone.stretches().empty()) *version.mutable_undone() = std::move(undone);
   if (follows_append) return;
+  if (spec.is_delete() || (spec.has_append() && replaced.has_line())) version.set_line(line_of(replaced));
   const uint32_t keep = spec.keep() != 0 || table.keep() != 0 ? spec.keep() : spec.backup().keep();
   version.set_replaced(replaced.number());
   if (keep != 0 || table.keep() == 0) table.set_keep(keep != 0 ? keep : kDefaultKeep);
@@ -160,9 +180,6 @@ bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uin
   const int before = table.versions_size();
   bool wants_mirrored = true;
   std::set<uint64_t> lines;  // that are kept, each by the version that a job made
-  const auto line_of = [](const pb::Table::Version& version) {
-    return is_append(version) ? version.replaced() : version.number();
-  };
   for (int at = before - 1; at >= 0 && lines.size() < table.keep(); --at)
     lines.insert(line_of(table.versions(at)));
   // Rollbacks can start any number of rows of appends on one line. Earlier rows have room of their own, so
@@ -174,7 +191,7 @@ bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uin
     const pb::Table::Version& version = table.versions(at);
     const uint64_t line = line_of(version);
     const bool stays = (lines.contains(line) &&
-                        (!is_append(version) || lines_with_append.insert(line).second || spare-- > 0)) ||
+                        (line == version.number() || lines_with_append.insert(line).second || spare-- > 0)) ||
                        (wants_mirrored && state == pb::MIRROR_STATE_DONE);
     if (state == pb::MIRROR_STATE_DONE || (at == before - 1 && state == pb::MIRROR_STATE_OFF))
       wants_mirrored = false;
@@ -208,16 +225,23 @@ void check_expectations(const pb::Table& table, const pb::JobSpec& spec) {
          spec.table());
 }
 
-void check_shrinkage(const pb::JobSpec& spec, uint64_t old_keys, uint64_t new_keys) {
+bool obeys_marks(const pb::JobSpec& spec) {
+  return !spec.merge() && !spec.has_append() && !spec.undo_removals() &&
+         spec.input_kind() != pb::INPUT_BACKUP;
+}
+
+void check_shrinkage(const pb::JobSpec& spec, uint64_t old_keys, uint64_t new_keys, uint64_t taken_down) {
   if (new_keys >= old_keys) return;
   if (new_keys == 0 && !spec.allow_empty()) {
     fail(Fault::kBadInput, "the result has no keys, and table {} has {}; add --allow-empty to empty it",
          spec.table(), old_keys);
   }
+  old_keys -= std::min(taken_down, old_keys - new_keys);
   const double lost = 100 * static_cast<double>(old_keys - new_keys);
   if (spec.has_max_shrink_percent() && lost > spec.max_shrink_percent() * static_cast<double>(old_keys)) {
-    fail(Fault::kBadInput, "table {} would shrink by {:.3g}%, from {} keys to {}, but --max-shrink is {}",
-         spec.table(), lost / static_cast<double>(old_keys), old_keys, new_keys, spec.max_shrink_percent());
+    fail(Fault::kBadInput, "table {} would shrink by {:.3g}%, from {} keys to {}{}, but --max-shrink is {}",
+         spec.table(), lost / static_cast<double>(old_keys), old_keys, new_keys,
+         taken_down > 0 ? " apart from its takedowns" : "", spec.max_shrink_percent());
   }
 }
 

@@ -102,6 +102,25 @@ TEST(Versions, AnyNumberOfAppendsMayBeRolledBack) {
     EXPECT_EQ(is_rolled_back(table, number), number == 2 || number == kMany);
 }
 
+TEST(Versions, ABareRollbackGoesOneStepOrFails) {
+  for (uint32_t seed = 1; seed <= 200; ++seed) {
+    std::mt19937 random(seed);
+    pb::Table table;
+    for (uint64_t job = 1; job <= 30; ++job) {
+      const uint64_t before = current_version(table).number();
+      add_version(table, job, random() % 3 == 0 ? keeping(2) : appending());
+      pb::Table undone = table;
+      if (std::ranges::count(kept(table), before) == 0) {
+        ASSERT_THROW(roll_back(undone, "t", 0, true), Error) << "seed " << seed;
+      } else {
+        roll_back(undone, "t", 0, true);
+        ASSERT_EQ(current_version(undone).number(), before) << "seed " << seed;
+      }
+      if (random() % 3 == 0) roll_back(table, "t", kept(table)[random() % kept(table).size()], true);
+    }
+  }
+}
+
 TEST(Versions, ARollbackLetsNoVersionGoAndKeepBoundsThemAll) {
   const auto done = [](uint64_t) { return kDone; };
   for (uint32_t seed = 1; seed <= 100; ++seed) {

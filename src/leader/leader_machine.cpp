@@ -139,6 +139,7 @@ void LeaderMachine::weigh_memory(int64_t now_ms) {
   forget_lifted_takedowns(context_.records, context_.memory.limit_bytes() / 8);
   context_.appends.drop_old();
   pieces_.sweep(context_.records, now_ms);
+  marks_.sweep(context_.records);
   const uint64_t held_bytes = context_.memory.held_bytes();
   // A job reserves only once it has a plan, but takes some while it sorts.
   context_.host.take_memory(held_bytes + (jobs_.busy() ? context_.memory.job_bytes(0) : 0));
@@ -243,6 +244,8 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
       });
     case pb::Request::kTakedown:
       return answer([&] { return serve_takedown(context_, request.takedown()); });
+    case pb::Request::kMarks:
+      return answer([&] { return serve_marks(context_, request.marks()); });
     case pb::Request::kView:
       return answer([&] { return serve_view(context_, request.view()); });
     case pb::Request::kReadHidden:
@@ -269,6 +272,8 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
 
 pb::BaseFiles LeaderMachine::offer_base_files(const pb::JobSpec& spec) {
   pb::BaseFiles offer;
+  // Its files would bring back what that job removes.
+  if (!spec.merge() && has_open_removal(context_.records, spec.table())) return offer;
   const uint64_t base = tables_.choose_base(spec);
   if (std::optional<pb::InputFiles> files = reusable_files(context_.records, base, spec)) {
     offer.set_job(base);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "leader/jobs/job_queue.h"
+#include "leader/tables/mark_records.h"
 #include "leader/tables/takedowns.h"
 #include "leader/tables/version_view.h"
 
@@ -57,6 +58,7 @@ class LeaderMachine {
   TableManager tables_;
   JobQueue jobs_{context_, tables_};
   PieceSweeper pieces_;
+  MarkSweeper marks_;
   Outlines outlines_;
   std::shared_ptr<const ClusterFile> cluster_;
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled

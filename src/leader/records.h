@@ -25,6 +25,7 @@ namespace prefixsort {
 //   piece/REQUEST/N  TakedownPiece     restored/ID   RestoredTakedowns
 //   view/HASH     View, by the checksum of its name
 //   removed/HASH  Table without versions, likewise; see tables/table_changes.h
+//   marks/ID      MarkRecord; see tables/mark_records.h
 //   roots/0       OutputRootList      appended/N    AppendRecord
 //
 // table/NAME is the byte 3 and a Table. Up to release 0.3.0 it was like dataset/NAME, which opens as

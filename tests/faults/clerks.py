@@ -130,8 +130,8 @@ class Clerk:
         ledger = self.books[table]
         version = version._replace(restored=ledger.now.restored) if merges else version
         number = ledger.last + 1
-        replaced = ledger.now.replaced if version.is_append and ledger.now.is_append else ledger.current
-        versions = ledger.versions | {number: version._replace(keys=sorted(version.keys), replaced=replaced)}
+        version = version._replace(keys=sorted(version.keys), replaced=ledger.current)
+        versions = ledger.versions | {number: version}
         self.enter(table, end, replace(ledger, versions=versions, current=number, last=number))
 
     def commit_post(self, table: str, end: float, name: str, lines: Keys) -> None:
@@ -251,7 +251,7 @@ class Clerk:
         options = self.options()
 
         def change(guard: list[str]) -> Callable[[float], None] | None:
-            words = ["submit", table, *options, *guard]
+            words = ["submit", table, "--undo-removals", *options, *guard]
             # A job on local input may fail for a node that is away.
             is_done = source is local and self.job(*words, *local, may_fail=True)
             if not is_done and not self.job(*words, *(shared if source is local else source)):
@@ -374,7 +374,8 @@ class Clerk:
             keys = len(ledger.versions[one["version"]].keys)
             expect(one["keys"] == keys, f"after {self.what}, a version of {keys} keys is listed as {one}")
         is_next = ledger.current > max(before.versions, default=ledger.current)
-        if is_next and (listing["keep"] > 1 or ledger.now.is_append):
+        follows_append = ledger.now.is_append and before.now.is_append
+        if is_next and not follows_append and (listing["keep"] > 1 or ledger.now.is_append):
             expect(ledger.now.replaced in (0, *self.kept[table]), f"{self.what} dropped the version before")
         names = [f"{table}@{self.dice.choice(self.kept[table])}" for _ in range(2)]
         self.patron.diff(self.dice, names[0], f"{table}@{ledger.current}")

@@ -36,6 +36,8 @@ class Client:
     def __init__(self, bed: Testbed) -> None:
         self.bed = bed
         self.must_succeed = True
+        # The checker takes a table for exactly its input. tests/recorder checks what tables remember.
+        self.undoes_removals = False
 
     def run(
         self,
@@ -144,6 +146,8 @@ class Client:
         if removed:
             options += ("--remove", path := self.bed.root / f"removed-{stamp}")
             path.write_bytes(as_text(list(removed)))
+        self.undoes_removals |= verb == "merge" and bool({"--remove", "--remove-prefix"} & {*options})
+        options += ("--undo-removals",) * (self.undoes_removals and verb == "submit")
         fields |= {"table": table, "recipe": recipe, "input": kind, "holders": len(holders)}
         fields["unmatched"] = (
             kind == "local" and len(holders) < len(self.bed.nodes) and "--nodes" not in options

@@ -42,6 +42,7 @@ def draw_removals(dice: Random, recipe: Recipe) -> tuple[list[object], list[byte
 class Load:
     def __init__(self, client: Client, seed: int, shapes: list[str], job_bytes: int) -> None:
         self.client = client
+        client.undoes_removals = True  # from the start, since a merge may overtake any submit
         self.seed = seed
         self.shapes = shapes
         self.job_bytes = job_bytes

@@ -5,6 +5,7 @@ import collections
 import functools
 import re
 import zlib
+from typing import NamedTuple
 
 from recorder import keys
 
@@ -98,6 +99,36 @@ def minus(content, mask):
     buckets = list(content.buckets)
     for at in mask.places:
         buckets[at] = bucket_minus(buckets[at], mask)
+    return Content(buckets)
+
+
+class Marks(NamedTuple):
+    """What a table remembers of its removals."""
+
+    mask: Mask = Mask(())
+    spared: frozenset = frozenset()  # keys that were added after a prefix of theirs was removed
+
+
+@cache
+def marks_after(marks, added, removed):
+    """After a merge that adds this content, and then removes the keys of this mask."""
+    if marks == Marks() and removed is Mask(()):
+        return marks
+    again = {key for at in marks.mask.places for key in added.buckets[at].lines}
+    spared = marks.spared | {key for key in again if key.startswith(marks.mask.prefixes)}
+    prefixes = sorted({*marks.mask.prefixes, *removed.prefixes})
+    return Marks(
+        Mask(marks.mask.listed - again | removed.listed, prefixes),
+        frozenset(key for key in spared - removed.listed if not key.startswith(removed.prefixes)),
+    )
+
+
+@cache
+def unmarked(content, marks):
+    buckets = list(content.buckets)
+    for at in marks.mask.places:
+        left = marks.spared.union(bucket_minus(buckets[at], marks.mask).lines)
+        buckets[at] = Bucket(key for key in buckets[at].lines if key in left)
     return Content(buckets)
 
 

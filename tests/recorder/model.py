@@ -8,14 +8,17 @@ from typing import Any, NamedTuple
 from recorder.contents import (
     EMPTY,
     Content,
+    Marks,
     Mask,
     answer,
     diff_answer,
     forms_of,
     has,
+    marks_after,
     minus,
     plus,
     prefix_sum,
+    unmarked,
 )
 
 
@@ -35,6 +38,9 @@ class Version(NamedTuple):
     lineage: int  # a bit for each job that it follows from
     restored: tuple = (0, 0)  # the backup that it follows from, if that has appended lines, and their bits
     sure: bool = True  # or it may have been dropped
+    row: int = 0  # its own number, or if an append or a delete made it, that of the job's version before
+    marks: Marks = Marks()
+    taken: int = 0  # how many keys the last submit left out for takedowns
 
     @property
     def guarded(self):
@@ -57,13 +63,13 @@ class Takedown(NamedTuple):
 
 def within_keep(versions, keep):
     """For each version, whether --keep holds it."""
-    rows = [one.replaced if one.is_append else one.number for one in versions[::-1]]
+    rows = [one.row for one in versions[::-1]]
     kept, appended, spare, found = list(dict.fromkeys(rows))[:keep], set(), keep - 1, []
     for one, row in zip(versions[::-1], rows):
-        is_earlier_row = one.is_append and row in appended
+        is_earlier_row = one.number != row and row in appended
         found.append(row in kept and (not is_earlier_row or spare > 0))
         spare -= found[-1] and is_earlier_row
-        appended |= {row} if one.is_append else set()
+        appended |= {row} if one.number != row else set()
     return found[::-1]
 
 
@@ -97,7 +103,7 @@ class Table(NamedTuple):
         number = self.takedowns + 1
         return self._replace(takedowns=number, active=(*self.active, (number, takedown)))
 
-    def commit(self, content, job, appended, bit, is_append=False, keep=None, restored=None):
+    def commit(self, content, job, appended, bit, is_append=False, keep=None, restored=None, **fields):
         old, versions = self.current, self.versions
         new = Version(
             self.last + 1,
@@ -108,9 +114,10 @@ class Table(NamedTuple):
             appended,
             old.lineage | bit,
             restored or old.restored,
+            **dict(row=old.row, marks=old.marks, taken=old.taken) | fields,
         )
         if is_append and old.is_append:
-            new, versions = new._replace(replaced=old.replaced), versions[:-1]
+            versions = versions[:-1]
         return self._replace(versions=(*versions, new), last=self.last + 1, keep=keep or self.keep).trimmed()
 
     def trimmed(self):
@@ -151,6 +158,7 @@ class State(NamedTuple):
 
 
 DONE = "done"
+REMOVAL_OPTIONS = {"keep_removed", "undo_removals"}
 JOBS = ("submit", "merge", "restore")
 
 
@@ -159,9 +167,9 @@ def is_tag_of(tag, version):
     return int(number) == version.number and version.job in (None, job)
 
 
-def breaks_shrink(op, old, new):
-    most = op["options"].get("max_shrink")
-    return new < old and (new == 0 or most is not None and 100 * (old - new) > most * old)
+def breaks_shrink(op, old, new, taken=0):
+    most, kept = op["options"].get("max_shrink"), old - max(0, taken)
+    return new < old and (new == 0 or most is not None and new < kept and 100 * (kept - new) > most * kept)
 
 
 def expected(op, s):
@@ -259,8 +267,14 @@ def holds(op, s):
         return table.removed[1] > op["t0"]
     if "was rolled back" in error:
         return table.upset[1] > op["t0"]
-    if found := re.search(r"from (\d+) keys to (\d+)", error):
-        return current.content.count == int(found[1]) and breaks_shrink(op, int(found[1]), int(found[2]))
+    if found := re.search(r"from (\d+) keys to (\d+)( apart)?", error):
+        taken = current.content.count - int(found[1])
+        return (taken > 0 if found[3] else taken == 0) and breaks_shrink(op, int(found[1]), int(found[2]))
+    if "would bring back" in error:
+        given = minus(op["input"], op["mask"])
+        return unmarked(given, current.marks) is not given and not REMOVAL_OPTIONS & op["options"].keys()
+    if "while the input was being sent" in error:
+        return current.marks != Marks() and "undo_removals" not in op["options"]
     if "repeated lines" in error:
         return current.content.unique is not current.content
     if kind == "rollback":
@@ -330,7 +344,24 @@ def job_steps(op, s, at):
         left = [functools.reduce(minus, [mask for _, mask in at[0]], left[0])]
         for _, mask in at[1] - at[0]:
             left = list({*left, *(minus(one, mask) for one in left)})
-    results = [(one, one.unique if options.get("unique") else one) for one in left]
+    marks = (
+        backup[1].marks
+        if kind == "restore"
+        else marks_after(old.marks, op["input"], op["mask"])
+        if kind == "merge"
+        else Marks()
+        if "undo_removals" in options
+        else old.marks
+    )
+    unlisted = minus(given, op["mask"]).count
+    taken = {one: old.taken if kind == "merge" else unlisted - one.count for one in left}
+    if kind == "submit":
+        taken = {
+            unmarked(one, marks): count
+            for one, count in taken.items()
+            if "keep_removed" in options or unmarked(one, marks) is one
+        }
+    results = [(one, one.unique if options.get("unique") else one) for one in taken]
     if r := op.get("report"):
         reported = r["keys"], r["output_bytes"], r["distinguishing_prefix_sum"]
         fitting = [
@@ -340,13 +371,15 @@ def job_steps(op, s, at):
         ]
         results = fitting or results * ("lenient" in op)
     for before_unique, content in results:
-        if not breaks_shrink(op, old.content.count, content.count):
+        count = taken[before_unique]
+        fields = dict(keep=keep, restored=restored, row=table.last + 1, marks=marks, taken=count)
+        if not breaks_shrink(op, old.content.count, content.count, count - old.taken):
             op.setdefault("outcomes", set()).add((old, given, before_unique, content))
             appended = old.appended if kind == "merge" else 0
             yield (
                 s.put(
                     op,
-                    table.commit(content, op.get("job"), appended, op["bit"], keep=keep, restored=restored),
+                    table.commit(content, op.get("job"), appended, op["bit"], **fields),
                 ),
                 DONE,
             )
@@ -361,8 +394,9 @@ def steps(op, s, at):
     elif kind == "delete":
         found = {one for line in op["lines"] for one in forms_of(line) if has(old.content, one)}
         if old.number and op.get("count") in (None, len(found)):
+            marks = marks_after(old.marks, EMPTY, Mask(found))
             yield (
-                s.put(op, table.commit(minus(old.content, Mask(found)), None, old.appended, 0))
+                s.put(op, table.commit(minus(old.content, Mask(found)), None, old.appended, 0, marks=marks))
                 if found
                 else s,
                 DONE,
@@ -446,4 +480,8 @@ def post_groups(posts, s):
                 content = functools.reduce(plus, [op["input"] for op in chosen], old.content)
                 appended = functools.reduce(int.__or__, [op["bit"] for op in chosen], old.appended)
                 content = content.unique if kind == "post" else content
-                yield s._replace(**{name: table.commit(content, None, appended, 0, True)}), chosen
+                marks = old.marks
+                for op in chosen:
+                    marks = marks_after(marks, op["input"], Mask(()))
+                after = table.commit(content, None, appended, 0, True, marks=marks)
+                yield s._replace(**{name: after}), chosen

@@ -239,6 +239,8 @@ class Writer(Actor):
                 del op["remove"]
             elif op["kind"] == "merge" and op["how"] in ("http", "files") and self.maybe(0.4):
                 op["add"] = []
+        if op["kind"] == "submit" and self.maybe(0.85):
+            op["options"][rng.choice(["keep_removed", "keep_removed", "undo_removals"])] = True
         self.job(op)
 
     def merge(self):

@@ -92,6 +92,15 @@ void check_can_skip(std::string_view start) {
   }
 }
 
+void check_hides_no_capture(std::string_view line) {
+  if (line.find('\r') == std::string_view::npos) return;
+  for (const std::string_view piece : split(line, '\r')) {
+    if (const CdxLine capture(piece); !is_digits(capture.timestamp()) || !capture.is_understood()) continue;
+    fail(Fault::kUsage, "nothing was done, since a capture ends with CR. Lines must end with LF. At line: {}",
+         piece.substr(0, kShownBytes));
+  }
+}
+
 std::string start_of(const CdxLine& line) { return fmt::format("{} {} ", line.urlkey(), line.timestamp()); }
 
 std::string with_request_body(std::string url, std::string_view method, std::string_view body) {

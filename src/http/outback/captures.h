@@ -18,6 +18,8 @@ std::string to_stored_capture(std::string_view posted);
 std::string in_posted_form(const CdxLine& line);
 // For the start of a line that is too long to store. Throws kUsage if it must not be skipped.
 void check_can_skip(std::string_view start);
+// For a bad line. Throws kUsage if it is several, with CRs between them.
+void check_hides_no_capture(std::string_view line);
 // Its key and its timestamp, each with the space after it.
 std::string start_of(const CdxLine& line);
 

@@ -104,6 +104,7 @@ uint64_t remove_in_turn(const ApiCall& call, Remover remover,
       JobRequest{
           .table = call.names[0], .patience = "1m", .priority = "high", .allow_empty = true, .merge = true}
           .to_spec();
+  spec.set_is_delete(remover == Remover::kDelete);
   if (remover == Remover::kPost) spec.set_mirror(append_spec(call.names[0], false).mirror());
   const UploadOptions options{.scratch = call.gateway.scratch(), .runs_on_node = true};
   Upload upload(call.client, spec, nullptr, options);
@@ -120,6 +121,8 @@ uint64_t remove_in_turn(const ApiCall& call, Remover remover,
     const std::set<std::string> found = find();
     count = found.size();
     if (count > 0) {
+      // Only now, since a job that begins as an append holds no place while it loads, and may remove nothing.
+      if (remover == Remover::kPost) upload.set_posts({});
       const std::string lines = fmt::format("{}\n", fmt::join(found, "\n"));
       upload.store_removals({open_text(lines, "the lines to delete"), {}, {options.scratch, {}, kSortBytes}},
                             options);
@@ -131,8 +134,6 @@ uint64_t remove_in_turn(const ApiCall& call, Remover remover,
   if (count == 0) {
     cancel_job(call.client, upload.job());
   } else {
-    // Only now, since a job that begins as an append holds no place while it loads, and may remove nothing.
-    if (remover == Remover::kPost) upload.set_posts({});
     await_commit(call.client, upload.submit());
   }
   return count;

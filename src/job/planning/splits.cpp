@@ -82,6 +82,8 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits, size_t s
   command.set_stage_splits(static_cast<uint32_t>(stage_splits));
   command.set_input_kind(kind_);
   command.set_has_removals(job_.has_removals());
+  command.set_obeys_marks(job_.obeys_marks() ? job_.record.marks().last() : 0);
+  command.set_clears_marks(job_.obeys_marks() ? 0 : job_.record.marks().last());
   command.set_listed_bytes(job_.record.listed_bytes());
   // An append that makes its table is sorted as later ones are, so that it too may go beside a long sort.
   command.set_later_night(job_.may_use_base() || job_.record.is_append());

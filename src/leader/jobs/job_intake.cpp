@@ -104,6 +104,8 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   if (record.loading_for().empty()) record.set_loading_dataset(request.spec().input());
   record.set_is_append(request.spec().has_append());
   *record.mutable_loader_patience() = request.patience();
+  if (request.spec().is_delete() || (request.spec().merge() && !request.spec().removals_digest().empty()))
+    record.mutable_new_marks();  // so that submits behind it know
   if (record.is_append()) {
     context_.appends.check_room();
     record.mutable_loader_patience()->set_yields(!request.spec().append().posts().empty());
@@ -248,6 +250,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   }
   record.clear_loading_for();
   record.set_state(pb::JOB_QUEUED);
+  if (request.has_new_marks()) *record.mutable_new_marks() = request.new_marks();
   if (const Ids takedowns = takedowns_to_apply(context_.records, spec, request.base_job());
       !takedowns.empty())
     *record.mutable_takedowns() = to_id_set(takedowns);

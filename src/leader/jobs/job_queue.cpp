@@ -4,6 +4,7 @@
 
 #include "job/planning/listed_keys.h"
 #include "job/versions.h"
+#include "leader/jobs/inheritance.h"
 #include "leader/jobs/job_order.h"
 #include "leader/planning/base_files.h"
 #include "leader/tables/table_changes.h"
@@ -69,7 +70,8 @@ void JobQueue::start(Open& open) {
     record.mutable_spec()->set_merge(false);
     record.mutable_spec()->mutable_layout()->set_part_bytes(kDefaultPartBytes);
   }
-  const bool is_changed = base != 0 || record.unstarted() || makes_table;
+  const bool has_marks = choose_marks(context_.records, record, open.inherited);
+  const bool is_changed = base != 0 || record.unstarted() || makes_table || has_marks;
   try {
     if (record.unstarted()) choose_nodes(record);
   } catch (const Error& error) {

@@ -46,11 +46,13 @@ void JobRun::go_on() {
     return granted.bytes() > 0;
   });
   machine_.advance();
-  if (machine_.source_set() && !record_.spec().removals_digest().empty() && !report_.has_source_matches()) {
+  if (machine_.source_set() && (job_.has_removals() || record_.has_marks()) &&
+      !report_.has_source_matches()) {
     MatchCount::note_sources(job_.files, machine_.sources(), report_);
     job_.budget.charge(report_.source_matches().ByteSizeLong() *
                        (job_.keepers + 2));  // it goes with the plan
   }
+  if (machine_.source_set()) heir_.note_sources(machine_.sources());
   if (const auto& source_set = machine_.source_set(); source_set && machine_.wants_plan()) {
     note_inputs();
     planner_.begin(*source_set);
@@ -127,7 +129,8 @@ void JobRun::check_guards(std::optional<uint64_t> keys) {
     fail(Fault::kConflict, "table {} was rolled back while the merge ran; merge again", spec.table());
   if (record_.is_append() && current_version(table).job() != record_.base_job())
     fail(Fault::kConflict, "table {} was made while its first append ran; append again", spec.table());
-  if (keys) check_shrinkage(spec, job_.tables.keys_of(table), *keys);
+  heir_.check();
+  if (keys) check_shrinkage(spec, job_.tables.keys_of(table), *keys, heir_.newly_taken_down());
 }
 
 // What was noted for the plan stands if sources have been lost since, and no range needed them again.
@@ -195,6 +198,7 @@ void JobRun::commit(const auto& scheduler) {
   const auto base_files = job_.extends_base() ? job_.base_files() : std::nullopt;
   if (base_files && !record_.spec().merge()) matches.add_reused(*base_files);
   matches.check();
+  heir_.count(matches.unlisted());
   Tally result = tally(job_.files, by_range, scheduler.splitters(), base);
   report_.set_prefix_sum(result.report.prefix_sum());
   check_guards(result.report.kept().keys());
@@ -233,7 +237,9 @@ void JobRun::commit(const auto& scheduler) {
     if (record_.base_job() == 0) report_.set_base_unused(why_no_base());
     record_.clear_base_job();
   }
-  if (auto files = file_list_.finish(job_.files.attempts.at(winners.front()).metadata.input())) {
+  auto files = file_list_.finish(job_.files.attempts.at(winners.front()).metadata.input());
+  heir_.bequeath(files ? &*files : nullptr);
+  if (files) {
     if (!files->removals_digest().empty()) *files->mutable_matches() = matches.sum();
     change.put("files", record_.id(), *files);
   }

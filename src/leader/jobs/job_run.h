@@ -3,6 +3,7 @@
 #include <list>
 
 #include "job/job_machine.h"
+#include "leader/jobs/inheritance.h"
 #include "leader/jobs/job_diary.h"
 #include "leader/planning/base_doubts.h"
 #include "leader/planning/file_list_builder.h"
@@ -65,6 +66,7 @@ class JobRun {
   Planner planner_{job_};
   BaseDoubts doubts_{job_};
   FileListBuilder file_list_{job_};
+  Heir heir_{job_};
   JobDiary diary_{job_, machine_};
   std::list<Asker> askers_;
   Phase phase_ = Phase::kRunning;

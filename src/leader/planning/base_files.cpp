@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "job/planning/known_files.h"
+#include "leader/tables/mark_records.h"
 #include "leader/tables/takedowns.h"
 
 namespace prefixsort {
@@ -20,12 +21,18 @@ std::optional<pb::InputFiles> reusable_files(const Records& records, uint64_t jo
   std::optional<pb::InputFiles> files = files_read_alike(records, job, spec);
   if (!files || files->rules() != kReadingRules) return std::nullopt;
   if (spec.merge()) return files;
+  if (lacks_marked_keys(records, *files, spec)) return std::nullopt;
   return has_lifted_takedown(records, spec.table(), *files) || hides_matches(*files, spec) ? std::nullopt
                                                                                            : files;
 }
 
 bool has_lifted_takedown(const Records& records, const std::string& table, const pb::InputFiles& files) {
   return !std::ranges::includes(takedowns_in_force(records, table), to_ids(files.takedowns()));
+}
+
+bool lacks_marked_keys(const Records& records, const pb::InputFiles& files, const pb::JobSpec& spec) {
+  return files.marked_keys() > 0 &&
+         (!spec.keep_removed() || files.marks() != current_inheritance(records, spec.table()).marks().last());
 }
 
 Ids takedowns_to_apply(const Records& records, const pb::JobSpec& spec, uint64_t reused_job) {

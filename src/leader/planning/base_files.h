@@ -12,6 +12,8 @@ std::optional<pb::InputFiles> reusable_files(const Records& records, uint64_t jo
 
 // Whether their version lacks keys that later ones must have.
 bool has_lifted_takedown(const Records& records, const std::string& table, const pb::InputFiles& files);
+// Whether --keep-removed left keys out of their version, and this job might not.
+bool lacks_marked_keys(const Records& records, const pb::InputFiles& files, const pb::JobSpec& spec);
 // The takedowns whose keys a job leaves out. A merge has none, since no input could bring the keys back.
 // A submit has those in force, and those that the version whose files its client has reused was made with:
 // one that was lifted during the upload must apply to the new files too, as if it had been lifted just after.

@@ -102,6 +102,8 @@ std::string FileListBuilder::why_unused() const {
   const std::optional<pb::InputFiles> alike = job_.base_files();
   if (!alike || has_lifted_takedown(job_.context.records, spec.table(), *alike))
     return "it lacks removed keys that tonight keeps, by other --remove options or a lifted takedown";
+  if (lacks_marked_keys(job_.context.records, *alike, spec))
+    return "--keep-removed left keys out of it that tonight may keep";
   if (hides_matches(*alike, spec))
     return "tonight's --remove may list keys that a takedown has dropped from it";
   if (spec.input_kind() == pb::INPUT_DATASET) return "the dataset was stored anew";

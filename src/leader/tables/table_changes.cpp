@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "job/versions.h"
+#include "leader/tables/mark_records.h"
 #include "leader/tables/takedowns.h"
 #include "protocol/conditions.h"
 
@@ -105,6 +106,12 @@ void check_not_upset_since(const Records& records, uint64_t ticket, const pb::Jo
 void check_table(const Records& records, const pb::JobSpec& spec) {
   if (spec.has_conditions()) recheck_conditions(spec.conditions(), current_tag(records, spec.table()));
   check_expectations(records.table_or_empty(spec.table()), spec);
+  if (obeys_marks(spec) && current_inheritance(records, spec.table()).marks().lost()) {
+    fail(Fault::kConflict,
+         "merges have removed more keys from table {} than it can remember, so this input might bring some "
+         "back; add --undo-removals, and name those that must stay away with --remove",
+         spec.table());
+  }
 }
 
 void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec) {
@@ -121,6 +128,13 @@ void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec) {
 
 const std::string& table_of(const pb::JobRecord& record) {
   return record.has_spec() ? record.spec().table() : record.loading_for();
+}
+
+bool has_open_removal(const Records& records, const std::string& table) {
+  return std::ranges::any_of(records.jobs(), [&](const auto& entry) {
+    return entry.second.state() <= pb::JOB_RUNNING && entry.second.has_new_marks() &&
+           table_of(entry.second) == table;
+  });
 }
 
 bool has_open_job(const Records& records, const std::string& table) {

@@ -29,6 +29,8 @@ void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec);
 
 // That of a job, or of the job that an upload will become.
 const std::string& table_of(const pb::JobRecord& record);
+// Whether a job will add to its marks.
+bool has_open_removal(const Records& records, const std::string& table);
 // Whether a job or an upload may yet make or change this table.
 bool has_open_job(const Records& records, const std::string& table);
 

@@ -1,6 +1,7 @@
 #include "node/origin/removal_lists.h"
 
 #include <deque>
+#include <list>
 #include <random>
 #include <set>
 
@@ -142,6 +143,46 @@ std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job, 
 std::shared_ptr<const Removals> fetch_listed_keys(NodeContext& node, uint64_t job,
                                                   const pb::RemovalChunks& chunks, const Check& check) {
   return chunks.chunks().empty() ? nullptr : sort_removals(node, job, chunks, false, check);
+}
+
+// Each group of posts is a job, so the last few are kept. A record's id stands for all that comes before it.
+std::shared_ptr<const Marks> fetch_marks(NodeContext& node, uint64_t job, uint64_t last, const Check& check) {
+  constexpr size_t kMostKept = 16;
+  static std::mutex mutex;
+  static std::list<std::pair<uint64_t, std::shared_ptr<const Marks>>> kept;  // the latest first
+  if (last == 0) return nullptr;
+  std::unique_lock lock(mutex);
+  uint64_t kept_bytes = 0;
+  for (const auto& [id, marks] : kept) {
+    if (id == last) return marks;
+    kept_bytes += marks->memory_bytes();
+  }
+  const uint64_t spare_bytes = most_mark_bytes(node.cluster.get()->memory_bytes) / 8;
+  for (; kept_bytes > spare_bytes || kept.size() >= kMostKept; kept.pop_back())
+    kept_bytes -= kept.back().second->memory_bytes();
+  lock.unlock();
+  auto marks = std::make_shared<const Marks>(fetch_mark_steps(last, [&](const pb::Request& request) {
+    return parse<pb::MarkRecord>(ask_leader(node, job, request, check));
+  }));
+  lock.lock();
+  return kept.emplace_front(last, std::move(marks)).second;
+}
+
+// The step goes to the leader as sorting bytes, so its keys' prefixes must pay for a long one.
+void note_revived(NodeContext& node, uint64_t job, uint64_t last, const Runs& runs,
+                  pb::SourceMetadata& metadata, const Check& check) {
+  if (last == 0 || runs.totals.keys == 0) return;
+  const std::shared_ptr<const Marks> marks = fetch_marks(node, job, last, check);
+  const uint64_t most_bytes = std::min<uint64_t>((16 << 10) + (runs.prefix_credit / 2), 1 << 20);
+  SourceRuns opened;
+  for (const Path& run : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(run)));
+  Marks::Clearing clearing(*marks);
+  for (SliceCursor keys(opened, {}); clearing.spared_bytes() <= most_bytes && keys.next();)
+    clearing.add(keys.entry().key);
+  pb::MarkStep step = clearing.step();
+  pb::Matches& matches = *metadata.mutable_matches();
+  matches.set_revives_too_many(step.ByteSizeLong() > most_bytes);
+  if (step.ByteSizeLong() > 0 && !matches.revives_too_many()) *matches.mutable_revived() = std::move(step);
 }
 
 std::string read_chunk(NodeContext& node, const pb::ReadFile& request) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/context.h"
+#include "sorter/runs.h"
 
 namespace prefixsort {
 
@@ -15,6 +16,13 @@ std::shared_ptr<const Removals> fetch_listed_keys(NodeContext& node, uint64_t jo
                                                   const std::function<void()>& check);
 
 // The next page of a chunk; none past its end.
+// Those up to that record, or null for 0.
+std::shared_ptr<const Marks> fetch_marks(NodeContext& node, uint64_t job, uint64_t last,
+                                         const std::function<void()>& check);
+// Notes which of those a merge's sorted keys clear.
+void note_revived(NodeContext& node, uint64_t job, uint64_t last, const Runs& runs,
+                  pb::SourceMetadata& metadata, const std::function<void()>& check);
+
 std::string read_chunk(NodeContext& node, const pb::ReadFile& request);
 
 }  // namespace prefixsort

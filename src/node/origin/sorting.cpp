@@ -45,19 +45,24 @@ ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes, u
 }
 
 // Merges the runs into one that lacks the removed keys.
-Runs remove_keys(const Runs& runs, const Removals& removals, File file, const KeyFileOptions& options,
-                 pb::SourceMetadata& metadata, KeySampler& sampler) {
+Runs remove_keys(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
+                 const Runs& runs, File file, pb::SourceMetadata& metadata, KeySampler& sampler) {
+  const auto removals = fetch_removals(node, job, [&] { task.check(); });
+  const auto marks = fetch_marks(node, job, command.obeys_marks(), [&] { task.check(); });
   SourceRuns opened;
   for (const Path& run : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(run)));
   SliceCursor keys(opened, {});
   const Path path = file.path();
-  KeyFileWriter out(std::move(file), options);
+  KeyFileWriter out(std::move(file), run_file_options(node.limits.sort_bytes, 1));
   sampler.finish();
   SampleSpacer spacer(sampler.taker());
-  const FilteredRun left = for_each_kept(keys, &removals, "", [&](const Entry& entry, size_t) {
-    out.add(entry);
-    spacer.pass(entry);
-  });
+  const FilteredRun left = for_each_kept(
+      keys, removals.get(), "",
+      [&](const Entry& entry, size_t) {
+        out.add(entry);
+        spacer.pass(entry);
+      },
+      marks.get());
   out.finish();
   metadata.mutable_input()->set_removed_lines(left.left_out.keys);
   metadata.mutable_input()->set_removed_bytes(left.left_out.bytes);
@@ -238,15 +243,14 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   sieve.reset();
   memory.reset();
   const Draft filtered(node.store.draft_path());
-  if (command.has_removals() && runs.totals.keys > 0) {
-    if (origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes())) {
-      const auto removals = fetch_removals(node, job, [&] { task.check(); });
-      runs = remove_keys(runs, *removals, File::create(filtered.path()).bypassing_cache(terms.bypass_cache),
-                         run_file_options(node.limits.sort_bytes, 1), metadata, sampler);
-    } else {
-      runs.prefix_credit = 0;
-    }
+  const bool removes = command.has_removals() && runs.totals.keys > 0;
+  if (removes && origins_apply_lists(node_input_bytes(command, files, runs.totals), command.listed_bytes())) {
+    File file = File::create(filtered.path()).bypassing_cache(terms.bypass_cache);
+    runs = remove_keys(node, job, command, task, runs, std::move(file), metadata, sampler);
+  } else if (removes) {
+    runs.prefix_credit = 0;
   }
+  note_revived(node, job, command.clears_marks(), runs, metadata, [&] { task.check(); });
   if (kept != nullptr) runs.paths.push_back(dropped.path());
   describe(runs.totals += known);
   metadata.set_prefix_credit(runs.prefix_credit);

@@ -335,7 +335,9 @@ void RemoteSlices::note_removed(uint64_t source, const pb::SliceReply& reply) {
   *removed_.mutable_left_out() = to_message(left_out += to_totals(reply.left_out()));
   pb::Matches& all = *removed_.mutable_matches();
   const uint64_t earlier_keys = all.keys();
+  const uint64_t taken_down = all.taken_down() + reply.matches().taken_down();
   all.MergeFrom(reply.matches());
+  all.set_taken_down(taken_down);
   all.set_keys(earlier_keys + reply.matches().keys());
   if (earlier_keys > 0 && reply.matches().keys() > 0) all.set_repeats(true);
 }
