@@ -43,7 +43,7 @@ def summarize(commands: Sequence[Command], at_once: int = READERS) -> list[Summa
         return list(pool.map(_summarize_one, commands))
 
 
-def add_up(summaries: Sequence[Summary]) -> Totals:
+def add_up(summaries: Sequence[Summary | Totals]) -> Totals:
     return Totals(
         sum(summary.keys for summary in summaries),
         sum(summary.bytes for summary in summaries),
@@ -65,7 +65,10 @@ def _prefix_sum(parts: Sequence[Summary]) -> int:
 
 def check_parts(part_readers: Sequence[Command], expected: Totals, at_once: int = READERS) -> int:
     """Raises unless the parts, in this order, hold the input's keys, sorted. Returns their D."""
-    parts = summarize(part_readers, at_once)
+    return check_summaries(summarize(part_readers, at_once), expected)
+
+
+def check_summaries(parts: Sequence[Summary], expected: Totals) -> int:
     if add_up(parts) != expected:
         raise BenchError(f"wrong answer: the output has {add_up(parts)}, and the input {expected}")
     for number, part in enumerate(parts):

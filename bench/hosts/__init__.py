@@ -1,0 +1,1 @@
+"""Times jobs on real hosts. bench/README.md has the steps."""
