@@ -9,6 +9,8 @@
 #include <string>
 #include <utility>
 
+#include "base/clock.h"
+
 namespace prefixsort {
 namespace {
 
@@ -23,6 +25,7 @@ struct Callers {
   std::string own_folder;
   std::mutex mutex;
   std::set<Caller*> all;
+  int64_t ended_threads_us = 0;
 };
 
 // Never destroyed, since threads outlive `main`.
@@ -42,6 +45,7 @@ struct Caller {
   ~Caller() {
     const std::lock_guard lock(callers().mutex);
     callers().all.erase(this);
+    callers().ended_threads_us += marked_us;
   }
 
   void step(uint64_t kind) {
@@ -58,7 +62,14 @@ struct Caller {
     return {now, (ran.tv_sec * 1'000'000'000) + ran.tv_nsec};
   }
 
+  // Within a mark, the time at which that began has been taken off, which makes the sum negative.
+  void add_time(int64_t us) {
+    marked_us.store(marked_us.load(std::memory_order_relaxed) + us, std::memory_order_relaxed);
+  }
+
   std::atomic<uint64_t> state = 0;
+  std::atomic<int64_t> marked_us = 0;
+  unsigned depth = 0;
   clockid_t clock{};
   bool only_lists = false;
   // Only the watch uses these.
@@ -84,11 +95,25 @@ DiskCall::DiskCall(const std::filesystem::path& path, bool flushes) {
 
 void DiskCall::enter(Storage storage, bool flushes) {
   outer_ = caller.state.load(std::memory_order_relaxed) % kStep;
+  if (caller.depth++ == 0) caller.add_time(-steady_us());
   const bool inherits = storage != Storage::kOwn && (outer_ & kStorageBits) != 0;
   caller.step((inherits ? outer_ & kStorageBits : static_cast<uint64_t>(storage)) | (flushes ? kFlushes : 0));
 }
 
-DiskCall::~DiskCall() { caller.step(outer_); }
+DiskCall::~DiskCall() {
+  caller.step(outer_);
+  if (--caller.depth == 0) caller.add_time(steady_us());
+}
+
+int64_t time_in_disk_calls_us() {
+  const std::lock_guard lock(callers().mutex);
+  int64_t sum_us = callers().ended_threads_us;
+  for (const Caller* one : callers().all) {
+    const int64_t us = one->marked_us.load(std::memory_order_relaxed);
+    sum_us += us < 0 ? us + steady_us() : us;
+  }
+  return sum_us;
+}
 
 void DiskCall::set_own_folder(const std::filesystem::path& folder) {
   callers().own_folder = (folder / "").parent_path();

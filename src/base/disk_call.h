@@ -35,6 +35,9 @@ class DiskCall {
   uint64_t outer_ = 0;
 };
 
+// How long this process's threads have spent within marks so far, added up.
+int64_t time_in_disk_calls_us();
+
 // The one rule for all work on a node: storage *hangs* while a call to it has made no progress for the limit.
 // A hang that ends may have been a slow disk, so each doubles the limit, until an hour has passed without
 // one.

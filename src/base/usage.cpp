@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -34,6 +35,26 @@ uint64_t thread_cpu_ms() { return clock_ms(CLOCK_THREAD_CPUTIME_ID); }
 uint64_t resident_bytes() { return status_bytes("VmRSS:"); }
 uint64_t peak_resident_bytes() { return status_bytes("VmHWM:"); }
 
+std::map<int, uint64_t> thread_ready_ms() {
+  std::map<int, uint64_t> ready_ms;
+  std::error_code unreadable;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", unreadable)) {
+    uint64_t ran_ns = 0;
+    uint64_t waited_ns = 0;
+    if (std::ifstream(thread.path() / "schedstat") >> ran_ns >> waited_ns)
+      ready_ms[std::stoi(thread.path().filename())] = (ran_ns + waited_ns) / 1'000'000;
+  }
+  return ready_ms;
+}
+
+DiskBytes process_disk_bytes() {
+  constexpr uint64_t kBlockBytes = 512;
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return {static_cast<uint64_t>(usage.ru_inblock) * kBlockBytes,
+          static_cast<uint64_t>(usage.ru_oublock) * kBlockBytes};
+}
+
 void raise_open_file_limit() {
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
@@ -58,6 +79,7 @@ CoreTicks core_ticks() {
       ticks.all += value;
       if (field == 3 || field == 4) ticks.idle += value;
       if (field == 4) ticks.on_disk += value;
+      if (field == 7) ticks.stolen += value;
     }
   }
   return ticks;

@@ -1,8 +1,11 @@
 #include "base/duration.h"
+#include "cli/arguments.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "cli/explanation_text.h"
 #include "cli/follow_job.h"
 #include "cli/terminal.h"
+#include "client/explain/explanation.h"
 #include "client/job_json.h"
 #include "client/jobs.h"
 #include "protocol/ids.h"
@@ -14,6 +17,7 @@ struct JobOptions {
   uint64_t job = 0;
   bool json = false;
   bool mirrored = false;
+  uint64_t link_mbit = 0;
 };
 
 std::string describe_detail(const Json& job) {
@@ -74,6 +78,11 @@ void report(ClusterClient& client, const JobOptions& options) {
   write_to_output(to_text(report_json(client, fetch_report(client, options.job))));
 }
 
+void explain(ClusterClient& client, const JobOptions& options) {
+  const Json json = explain_job(client, fetch_report(client, options.job), options.link_mbit);
+  write_to_output(options.json ? to_text(json) : explanation_text(json));
+}
+
 void define_job(CLI::App& program) {
   auto options = std::make_shared<JobOptions>();
   CLI::App& job = *program.add_subcommand("job", "Follow, cancel and report on jobs");
@@ -93,6 +102,11 @@ void define_job(CLI::App& program) {
       ->add_flag("--mirrored", options->mirrored, "Also wait until its table is mirrored");
   add("cancel", cancel, "Stop a job that has not committed");
   add("report", report, "Print a job's keys, time and bytes, as JSON");
+  CLI::App* explaining =
+      add("explain", explain, "Show where a job's time went, beside the hardware's limits");
+  explaining->add_flag("--json", options->json, "Print JSON");
+  add_number(*explaining, "--link-mbit", options->link_mbit, decimal(1),
+             "A node's link, in Mbit/s (default: the most that a median one has carried)");
 }
 
 const Command job_command(define_job);

@@ -44,10 +44,11 @@ void Accounts::count_samples(uint64_t job, uint64_t bytes) {
   accounts_[job].sample_bytes += bytes;
 }
 
-void Accounts::begin_range(uint64_t job, uint64_t range) {
+UsageLog::Work Accounts::begin_range(uint64_t job, uint64_t range) {
   open(job);
   const std::lock_guard lock(mutex_);
   accounts_[job].ranges.insert(range);
+  return usage_.begin(job, WorkPhase::kRanges);
 }
 
 Ids Accounts::ranges_begun_earlier(uint64_t job) const {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "node/saved_counts.h"
+#include "node/usage/usage_log.h"
 #include "protocol/ids.h"
 #include "protocol/rpc.h"
 
@@ -15,12 +16,15 @@ namespace prefixsort {
 class Accounts {
  public:
   Accounts(Network& network, Peer self, Path folder)
-      : network_(network), self_(self), saved_(std::move(folder)) {}
+      : network_(network), self_(self), saved_(std::move(folder)), usage_(network.meter()) {}
+
+  UsageLog& usage() { return usage_; }
 
   // Starts the job's clock, unless it runs already.
   void open(uint64_t job);
   void count_samples(uint64_t job, uint64_t bytes);
-  void begin_range(uint64_t job, uint64_t range);
+  // The attempt lasts as long as the result.
+  UsageLog::Work begin_range(uint64_t job, uint64_t range);
   // As their owner, before this node restarted.
   Ids ranges_begun_earlier(uint64_t job) const;
   pb::Counts counts(const pb::GetCounts& request);
@@ -57,6 +61,7 @@ class Accounts {
   Network& network_;
   Peer self_;
   SavedCounts saved_;
+  UsageLog usage_;
   std::mutex saving_;  // so that no older counts are written over newer ones
   std::mutex mutex_;
   std::map<uint64_t, Account> accounts_;

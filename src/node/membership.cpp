@@ -112,6 +112,7 @@ pb::Heartbeat Membership::take_heartbeat() {
 
 void Membership::send_heartbeat() {
   measure_usage();
+  node_.accounts.usage().tick(node_.limits.threads);
   resign_if_folder_hangs();
   const NodeId leader = leader_;
   const size_t nodes = pace(*node_.cluster.get());

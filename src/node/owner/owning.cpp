@@ -131,7 +131,7 @@ void note_failure(const NodeContext& node, const std::exception& error, pb::Rang
 
 void fetch_plan(NodeContext& node, RangeAttempt& attempt) {
   attempt.task->check();
-  node.accounts.begin_range(attempt.job, attempt.command.range());
+  attempt.work = node.accounts.begin_range(attempt.job, attempt.command.range());
   attempt.lacks_plan = true;
   attempt.loaded = node.plan(attempt.job, attempt.command.plan_epoch());
   attempt.lacks_plan = false;
@@ -140,6 +140,7 @@ void fetch_plan(NodeContext& node, RangeAttempt& attempt) {
 void end_attempt(RangeAttempt& attempt) {
   attempt.channel.reset();
   attempt.kept.reset();
+  attempt.work.reset();
   // Only an audit can tell what a failed fetch of the plan has cost.
   if (!attempt.lacks_plan) attempt.outcome.mutable_spending()->MergeFrom(attempt.task->budget->spending());
   attempt.finish(*attempt.task, attempt.outcome);

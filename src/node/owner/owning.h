@@ -17,6 +17,7 @@ struct RangeAttempt {
   std::function<void(Task&, pb::RangeOutcome&)> finish;
 
   int64_t began_ms = steady_ms();
+  UsageLog::Work work;
   pb::RangeOutcome outcome;  // what it has made, whom it had trouble with, and what it cost
   uint64_t sources_version = 0;
   bool lacks_plan = false;

@@ -42,6 +42,10 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
         return hint;
       });
       return true;
+    case pb::Request::kGetUsage:
+      // On this thread, since the others may all be waiting for a disk that hangs.
+      answer(call, [&] { return context_.accounts.usage().describe(request->get_usage()); });
+      return true;
     case pb::Request::kShowLoader:
       answer(call, [&] { loaders_.hear(request->show_loader(), *call); });
       return true;

@@ -13,7 +13,10 @@ namespace prefixsort {
 void Node::sort(const Call& call, const pb::SortSplits& command, const std::shared_ptr<Task>& task) {
   const pb::FileName source = file_name(call->charge.job, pb::KIND_SOURCE, command.source());
   task->began_ms = steady_ms();
+  const UsageLog::Work sorting = context_.accounts.usage().begin(source.job(), WorkPhase::kSorting);
+  UsageLog::Work reading = context_.accounts.usage().begin(source.job(), WorkPhase::kReading);
   task->early_answer = [&] {
+    reading.reset();
     answer(call, [&] { return context_.receipt(source); });
     copies_.post([=, this] { dial_origins(context_, source, *task); });
   };
