@@ -25,7 +25,8 @@ def test_a_job_is_timed_and_its_table_checked(tmp_path):
     own = [{"work": tmp_path / f"work{index}", "out": tmp_path / f"out{index}"} for index in range(3)]
     inputs = [tmp_path / f"input/n{index}" for index in range(3)]
     with contextlib.ExitStack() as stack:
-        bed = stack.enter_context(testbed.build_testbed(cores[-3:], testbed.Links(0, 0, 0, "cubic"), tmp_path))
+        links = testbed.Links(0, 0, 0, "cubic")
+        bed = stack.enter_context(testbed.build_testbed(cores[-3:], links, tmp_path))
         (tmp_path / "hosts").write_text("\n".join(host.address for host in bed.nodes))
         run(step("init", hosts=tmp_path / "hosts", work=tmp_path / "work", **shared))
         for index, host in enumerate(bed.nodes):

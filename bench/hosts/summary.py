@@ -59,7 +59,7 @@ def _state(second: Counters, mbit: float, is_planned: bool) -> str:
 def _print_phases(report: Report, hosts: dict[str, Recording], mbit: float) -> None:
     commit_s, planned_s = report["seconds"], report["phases"]["planned"] or 0
     ends = {
-        phase: {node["name"]: node["phases"][phase][1] for node in report["per_node"] if node["phases"][phase]}
+        phase: {node["name"]: span[1] for node in report["per_node"] if (span := node["phases"][phase])}
         for phase in ("sorting", "ranges")
     }
     print("  half / 90% / the last of the hosts")
@@ -69,7 +69,8 @@ def _print_phases(report: Report, hosts: dict[str, Recording], mbit: float) -> N
     for phase, seconds in ends.items():
         print(f"    {phase}:", _spread(seconds.values()) if seconds else "not noted")
     if (end_s := report["phases"]["mirrored"] or 0) > commit_s:
-        print("    copies sent:", _spread(one.reached("sent", 0.99, commit_s, end_s) for one in hosts.values()))
+        sent_s = (host.reached("sent", 0.99, commit_s, end_s) for host in hosts.values())
+        print("    copies sent:", _spread(sent_s))
     whole = {name: host.rise(0, commit_s) for name, host in hosts.items()}
     print("    to commit, seconds of the process:", _spread(rise.process for rise in whole.values()))
     print("    of a busy core:", _spread(commit_s - rise.idle - rise.on_disk for rise in whole.values()))
@@ -82,14 +83,15 @@ def _print_phases(report: Report, hosts: dict[str, Recording], mbit: float) -> N
         for host in hosts.values()
         for second in range(most_s)
     )
-    shares = (f"{state} {count / seconds_spent.total():.0%}" for state, count in sorted(seconds_spent.items()))
+    shares = (f"{state} {count / seconds_spent.total():.0%}" for state, count in seconds_spent.most_common())
     print(f"  up to {most_s} s:", ", ".join(shares))
     for phase, seconds in ends.items():
         for name in sorted(seconds, key=seconds.__getitem__)[-3:]:
             rise = hosts[name].rise(0, seconds[name])
             print(
                 f"  last in {phase}: {name} at {seconds[name]:.1f}: process {rise.process:.1f}, stolen "
-                f"{rise.stolen:.1f}, idle {rise.idle:.1f}, disk {rise.on_disk:.1f}, {rise.received / 1e6:.0f} MB in"
+                f"{rise.stolen:.1f}, idle {rise.idle:.1f}, disk {rise.on_disk:.1f}, "
+                f"{rise.received / 1e6:.0f} MB in"
             )
 
 

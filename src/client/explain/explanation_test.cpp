@@ -1,5 +1,6 @@
 #include "client/explain/explanation.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "net/meter.h"
@@ -118,6 +119,12 @@ TEST_F(ExplanationTest, NamesASlowerDisk) {
   set(3, pb::Usage::DISK_MS, 10, 20, 1000);
   EXPECT_EQ(cause(), "slower disk");
   EXPECT_EQ(explain()["to_verdict"]["shares"]["on_disk"], 0.025);
+}
+
+TEST_F(ExplanationTest, ANodeThatWasAsBusyAsTheOthersDidNotWait) {
+  for (int node = 0; node < 10; ++node) set(node, pb::Usage::DISK_MS, 0, 10, 1000);
+  set(3, pb::Usage::DISK_MS, 10, 20, 450);
+  EXPECT_EQ(cause(), "unclear");
 }
 
 TEST_F(ExplanationTest, NamesAFault) {

@@ -77,11 +77,12 @@ std::pair<std::string_view, std::string> cause_of(const Effort& own, const Effor
   if (own.late_ms - median.late_ms > half_ms)
     return {"waiting",
             fmt::format("it began {} after the median node", duration(own.late_ms - median.late_ms))};
-  if (busier_ms > half_ms && own.busy_ms > 0.7 * own.ms) {
-    return {"more CPU", against(duration(own.cpu_ms) + " of CPU", duration(median.cpu_ms))};
-  }
-  return {"waiting", fmt::format("for other nodes; its cores were busy for {:.0f}% of the time",
-                                 100 * own.busy_ms / own.ms)};
+  const bool was_at_work = std::max(own.busy_ms, own.disk_ms) > 0.7 * own.ms;
+  if (was_at_work && own.cpu_ms - median.cpu_ms > half_ms)
+    return {"more CPU", against(duration(own.cpu_ms), duration(median.cpu_ms))};
+  return {was_at_work ? "unclear" : "waiting",
+          fmt::format("its cores were busy for {:.0f}% of the time, and its disks for {:.0f}%",
+                      100 * own.busy_ms / own.ms, 100 * own.disk_ms / own.ms)};
 }
 
 }  // namespace
