@@ -29,7 +29,7 @@ CASES_BY_SUBJECT = {
     "restarts": "unsynced_",
     "jobs_at_once": "unlike_jobs_calm",
     "tight_nights": "night_lopsided_merge_of_7_mb",
-    "lateness": "late_clog_link_follower_small late_starve_leader_small",
+    "lateness": "late_clog_link_follower_small late_starve_leader_small late_reader_calm",
     "bytes": "audit_cancelled audit_restart_all audit_pause audit_reset audit_cut_off_follower",
     "appends": "append_kill_node append_power_loss_everywhere crawled_05 clerks_06",
     "stalls": "stall_hung_disk stall_local_load_kill_node_midway stall_client_and_leader_die",

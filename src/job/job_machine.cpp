@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <ranges>
 
 #include "protocol/timing.h"
 
@@ -21,7 +22,7 @@ void JobMachine::resume(const OwnedAttempt& found) {
   scheduler_->resume(found);
   // It has missed the word.
   for (auto& [node, absence] : absences_) absence.given_up = false;
-  for (const NodeId node : sourcing_.retired()) scheduler_->stop_waiting_for(node);
+  for (const NodeId node : sourcing_.retired()) scheduler_->stop_waiting_for(node, true);
 }
 
 void JobMachine::advance() {
@@ -29,6 +30,7 @@ void JobMachine::advance() {
   if (job_.plan && !restorer_ && job_.record.spec().input_kind() == pb::INPUT_BACKUP)
     restorer_.emplace(job_, *job_.plan);
   if (job_.plan && !restorer_ && !scheduler_) scheduler_.emplace(job_, *job_.plan);
+  if (scheduler_ && !job_.pieces.empty()) scheduler_->split_ranges();
   job_.picker.update();
   job_.picker.distrust_absent_nodes();
   const bool look =
@@ -43,13 +45,13 @@ void JobMachine::advance() {
   if (restorer_) return restorer_->advance();
   replace_full_origin();
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
-  if (scheduler_ && source_set()) scheduler_->set_sources(*source_set());
+  if (scheduler_ && sourcing_.ready() != nullptr) scheduler_->set_sources(*sourcing_.ready());
   job_.input_is_away = !source_set() && !sourcing_.can_replace();
   if (look && scheduler_) weigh_absences();
   auditor_.advance();
-  const bool may_start = job_.plan_epoch != 0 && auditor_.current();
+  job_.expects_return = !std::ranges::all_of(absences_ | std::views::values, &Absence::given_up);
   if (scheduler_ && job_.failure.empty())
-    scheduler_->advance(may_start && source_set() ? &*source_set() : nullptr);
+    scheduler_->advance(auditor_.current() ? sourcing_.ready() : nullptr);
 }
 
 void JobMachine::watch_nodes() {
@@ -73,23 +75,31 @@ void JobMachine::watch_nodes() {
   if (!job_.crashed.empty()) job_.budget.lift();
 }
 
-// The bound comes before speed: an origin is waited for until the budget can pay for what stopping would
-// throw away, and for the sources that take its place. A straggler may be lost next, with its ranges.
-// Each of those costs a slice of every range, so rather than stand still, the job has fewer nodes stand in.
-bool JobMachine::can_restart(size_t new_splits, bool replaceable, const std::set<NodeId>& stragglers) {
-  const Ids lost = scheduler_->lost_ranges(stragglers);
-  const bool are_only_slow = !stragglers.empty() && !job_.world.nodes[*stragglers.begin()].disk_hangs;
-  // Fewer than a few would each be slower than the nodes that they stand in for.
-  const size_t least_sources = are_only_slow ? 2 * stragglers.size() : 1;
-  const bool may_have_fewer = job_.record.spec().input_kind() == pb::INPUT_SHARED;
-  size_t new_sources = replaceable ? std::min(new_splits, job_.nodes() - 1) : 0;
-  for (; !job_.budget.can_restart(lost, new_sources, replaceable); new_sources /= 2) {
-    if (may_have_fewer && new_sources / 2 >= least_sources) continue;
-    job_.short_of_bytes |= new_sources > 0;
-    return false;
+// The bound comes before speed: an origin is waited for until the budget can pay for what would be thrown
+// away, and for the sources that take its place. A straggler may be lost next, with its ranges. Each new
+// source costs a slice of every range, so rather than stand still, the job has fewer nodes stand in.
+JobMachine::Way JobMachine::way_without(const std::set<NodeId>& origins, size_t new_splits,
+                                        bool replaceable) {
+  const Ids lost = scheduler_->lost_ranges(origins);
+  Ids unfinished = scheduler_->open_ranges(origins);
+  unfinished.insert(unfinished.end(), lost.begin(), lost.end());
+  const double share = static_cast<double>(new_splits) / static_cast<double>(sourcing_.splits());
+  const bool are_only_slow = std::ranges::all_of(
+      origins, [&](NodeId node) { return job_.world.up(node) && !job_.world.nodes[node].disk_hangs; });
+  // Fewer would be little quicker than the nodes that they stand in for.
+  const size_t least_sources = are_only_slow ? 2 * origins.size() : 1;
+  for (size_t sources = replaceable ? std::min(new_splits, job_.nodes() - 1) : 0;; sources /= 2) {
+    const bool may_drop = job_.follows_sources() && (replaceable || new_splits == 0);
+    const Way way = may_drop && job_.budget.can_drop(share, unfinished, sources) ? Way::kDropSlices
+                    : job_.budget.can_restart(lost, sources, replaceable)        ? Way::kRestart
+                                                                                 : Way::kWait;
+    if (way != Way::kWait && sources > 0) sourcing_.set_most_stand_ins(sources);
+    if (way != Way::kWait) return way;
+    if (job_.record.spec().input_kind() != pb::INPUT_SHARED || sources / 2 < least_sources) {
+      job_.short_of_bytes |= sources > 0;
+      return way;
+    }
   }
-  if (new_sources > 0) sourcing_.set_most_stand_ins(new_sources);
-  return true;
 }
 
 void JobMachine::weigh_absences() {
@@ -101,9 +111,11 @@ void JobMachine::weigh_absences() {
   // If only the absent nodes have that input, every range must wait for them anyway. It keeps what it has,
   // unless another job may need its memory.
   const bool keep_ranges = missing > 0 && !sourcing_.can_replace() && job_.world.running_jobs <= 1;
-  if (!awaited.empty() && !keep_ranges && can_restart(missing, sourcing_.can_replace())) {
+  const Way way =
+      awaited.empty() || keep_ranges ? Way::kWait : way_without(awaited, missing, sourcing_.can_replace());
+  if (way != Way::kWait) {
     for (const NodeId node : std::exchange(awaited, {})) {
-      scheduler_->stop_waiting_for(node);
+      scheduler_->stop_waiting_for(node, way == Way::kDropSlices);
       absences_[node].given_up = true;
     }
   }
@@ -147,7 +159,7 @@ void JobMachine::replace_slow_origins() {
   constexpr double kStandInsLoad = 1.3;
   if (!scheduler_ || !source_set() || source_set()->sources.size() < 4) return;
   // A whole sort is not repeated for the last few slices, unless they have stopped coming.
-  const bool is_nearly_done = !scheduler_->needs_source_set() && 4 * owners().size() <= job_.nodes();
+  const bool is_nearly_done = !scheduler_->has_pending() && 4 * owners().size() <= job_.nodes();
   if (is_nearly_done && job_.now_ms() - progressed_ms_ < 2 * silence_limit_ms(job_.nodes())) return;
   std::set<NodeId> slow;
   size_t splits = 0;
@@ -164,10 +176,11 @@ void JobMachine::replace_slow_origins() {
     slow.insert(node);
     splits += *its_splits;
   }
-  if (slow.empty() || !can_restart(splits, true, slow)) return;
+  const Way way = slow.empty() ? Way::kWait : way_without(slow, splits, true);
+  if (way == Way::kWait) return;
   for (const NodeId node : slow) {
     if (job_.world.nodes[node].is_slow()) job_.picker.note_slow(node);
-    replace_origin(node);
+    replace_origin(node, way);
   }
 }
 
@@ -180,11 +193,11 @@ void JobMachine::replace_full_origin() {
     return;
   ++full_origins_;
   job_.picker.note_slow(origin);
-  replace_origin(origin);
+  replace_origin(origin, Way::kDropSlices);
 }
 
-void JobMachine::replace_origin(NodeId origin) {
-  scheduler_->stop_waiting_for(origin);
+void JobMachine::replace_origin(NodeId origin, Way way) {
+  scheduler_->stop_waiting_for(origin, way == Way::kDropSlices);
   sourcing_.retire(origin);
   job_.disturbed = true;
 }
@@ -196,7 +209,7 @@ void JobMachine::weigh_hangs() {
   for (NodeId node = 0; node < job_.nodes(); ++node) {
     if (const NodeView& view = job_.world.nodes[node]; !view.up || !view.disk_hangs) continue;
     const std::optional<size_t> splits = sourcing_.splits_to_replace(node);
-    if (!splits || (*splits > 0 && scheduler_ && !can_restart(*splits, true, {node})))
+    if (!splits || (*splits > 0 && scheduler_ && way_without({node}, *splits, true) == Way::kWait))
       needed_hung_.insert(node);
   }
 }
@@ -204,7 +217,8 @@ void JobMachine::weigh_hangs() {
 // Once the input is sorted, any node with a hung disk that is still counted on may be why no range ends.
 std::set<NodeId> JobMachine::find_hung_holdups() {
   const double share_done = scheduler_ ? scheduler_->share_done() : -1;
-  if (std::exchange(share_done_, share_done) != share_done || (!scheduler_ && !source_set()))
+  if (std::exchange(share_done_, share_done) != share_done ||
+      ((!scheduler_ || job_.plan_is_early) && !source_set()))
     progressed_ms_ = job_.now_ms();
   std::set<NodeId> hung;
   for (NodeId node = 0; node < job_.nodes() && job_.now_ms() - progressed_ms_ > kCopyStallMs; ++node) {
@@ -278,7 +292,7 @@ JobMachine::Wait JobMachine::find_wait() const {
     return {"the sort on " + names(sorters), {sorters.begin(), sorters.end()}};
   if (const std::vector<NodeId> origins = nodes_behind(); !origins.empty())
     return {"keys from " + names(origins), origins};
-  if (few(owners()) && !scheduler_->needs_source_set())
+  if (few(owners()) && !scheduler_->has_pending())
     return {"the last ranges, on " + names(owners()), owners()};
   return {};
 }

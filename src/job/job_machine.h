@@ -21,8 +21,12 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   bool wants_plan() const {
-    return job_.has_place && job_.plan_epoch == 0 && job_.budget.audited() &&
-           (!scheduler_ || scheduler_->needs_source_set());
+    return job_.plan_is_early || (job_.has_place && job_.plan_epoch == 0 && job_.budget.audited() &&
+                                  (!scheduler_ || scheduler_->has_pending()));
+  }
+  // Null unless the plan should be made from these, without waiting for a source set.
+  const SourceSet* early_sources() const {
+    return !job_.plan && wants_plan() && sourcing_.is_mostly_read() ? sourcing_.ready() : nullptr;
   }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
   bool can_commit() const;
@@ -52,11 +56,13 @@ class JobMachine {
   void resume(const OwnedAttempt& found);
   void watch_nodes();
   void weigh_absences();
-  bool can_restart(size_t new_splits, bool replaceable, const std::set<NodeId>& stragglers = {});
+  // What the budget allows the open attempts, if the job does without some origins.
+  enum class Way : uint8_t { kWait, kDropSlices, kRestart };
+  Way way_without(const std::set<NodeId>& origins, size_t new_splits, bool replaceable);
   void replace_slow_origins();
   void replace_full_origin();
   std::vector<NodeId> nodes_behind() const;
-  void replace_origin(NodeId origin);
+  void replace_origin(NodeId origin, Way way);
   void weigh_hangs();
   std::set<NodeId> find_hung_holdups();
   void watch_patience();

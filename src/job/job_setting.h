@@ -52,6 +52,8 @@ struct JobSetting {
   NodePicker picker{world};
   FailedReaders failed_readers{world};
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
+  bool plan_is_early = false;         // some input was unread, and its keys may yet have ranges split
+  std::vector<uint32_t> pieces;       // that each range has just been split into; the scheduler takes them
   std::vector<NodeCommand> commands;  // to be sent
   std::map<NodeId, int64_t> sort_ms;  // of each node's first sort
   std::string failure;                // once set, the job has failed
@@ -61,6 +63,7 @@ struct JobSetting {
 
   JobBudget budget{record.nodes(), inherited};
   std::set<NodeId> awaited;         // down, but the budget cannot pay to have their input sorted elsewhere
+  bool expects_return = false;      // of a node that is down, so attempts keep what it has sent
   bool input_is_away = false;       // some of it is only on nodes that are down
   std::set<uint64_t> begun_ranges;  // by attempts whose owners cannot tell how far they got
   bool lost_track = false;          // of an attempt, so an audit is due
@@ -79,6 +82,8 @@ struct JobSetting {
   ClusterShape shape() const { return {record.nodes(), keepers, memory_bytes}; }
   // If it does, the runs are no copy, and so are not synced.
   bool may_use_base() const { return plan ? plan->uses_base() : base.has_value(); }
+  // Whether its attempts can begin without some sources, and go on with others.
+  bool follows_sources() const { return !may_use_base() && record.listed_bytes() == 0; }
   bool extends_base() const { return prefixsort::extends_base(record, input); }
   // In place of naming the copies in its gaps. Most nodes hold nothing of a table with fewer ranges.
   bool asks_for_doubts() const {

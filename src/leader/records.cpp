@@ -237,7 +237,11 @@ void Records::check(const Change& change) const {
       invariant(after.last_number() >= table_or_empty(name).last_number(),
                 "no version's number is used twice");
     } else if (key.starts_with("plan/") || key.starts_with("manifest/")) {
-      invariant(value.empty() || !values_.contains(key), "a plan or a manifest is written once");
+      const auto splits_ranges = [&] {
+        return !values_.contains("manifest/" + name) && parse<pb::Plan>(content_of(value)).least_epoch() != 0;
+      };
+      invariant(value.empty() || !values_.contains(key) || splits_ranges(),
+                "a plan or a manifest is written once, but for the splitting of a running job's ranges");
     }
   }
 }

@@ -132,7 +132,7 @@ Shape = Callable[[Random, list[bytes]], bytes]
 SHAPES: dict[str, Shape] = {
     f.__name__: f
     for f in (url, tail, bulky, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered)
-} | {"paired": paired, "capture": capture}
+} | {"paired": paired, "capture": capture, "apart": page}
 USUAL_SHAPES = ("hot", "tail", "twin", "url")
 
 
@@ -150,6 +150,11 @@ def make_keys(recipe: Recipe) -> list[bytes]:
 
 def deal(recipe: Recipe, nodes: int) -> list[list[bytes]]:
     keys = make_keys(recipe)
+    if recipe[0] == "apart":  # the last node has all of one stretch of keys, and the others are alike
+        first, last = sorted(keys)[len(keys) // 8 :: len(keys) // nodes][:2]
+        rest = [key for key in keys if not first <= key < last]
+        own = [key for key in keys if first <= key < last]
+        return [rest[turn :: nodes - 1] for turn in range(nodes - 1)] + [own]
     if recipe[0] != "ordered":
         return [keys[turn::nodes] for turn in range(nodes)]
     keys = sorted(keys)

@@ -3,7 +3,7 @@
 import contextlib
 import mmap
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from random import Random
 
 from .client import Client
@@ -88,6 +88,38 @@ def struck_while_reading(fault: Fault, aims_at_leader: bool, kind: str) -> Scena
     return play
 
 
+def late_reader(fault: Fault | None, victim_of: Callable[[Testbed], Node], moment: str) -> Scenario:
+    """The plan is made without the last node, whose keys lie where no sample has any."""
+
+    def has_logged(bed: Testbed, text: str) -> bool:
+        return any(text in bed.log(node) for node in bed.nodes)
+
+    def play(bed: Testbed, client: Client) -> None:
+        make_keys(recipe := ("apart", 1, NODE_BYTES * len(bed.nodes)))
+        late, victim = bed.nodes[-1], victim_of(bed)
+        with contextlib.ExitStack() as active:
+            with held([late], f"read {client.folder_of(recipe)}/{late.name}"):
+                job = client.submit("t", recipe, "local", "--mirror", "never", "--detach")["job"]
+                await_true(lambda: has_logged(bed, "goes on with the plan"), "the plan to be made early")
+                time.sleep(0.5)
+                if fault and moment == "early":
+                    active.enter_context(strike(bed, fault, victim, Random(1)))
+            if moment == "split":
+                await_true(lambda: has_logged(bed, "ranges_split"), "ranges to be split", 0.003)
+                if fault:
+                    active.enter_context(strike(bed, fault, victim, Random(1)))
+            time.sleep(6 if fault else 0)
+        bed.start(bed.nodes)
+        expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+        client.job("report", job)
+        expect_table(client, "t", job)
+        if not fault:
+            sizes = [p.stat().st_size for n in bed.nodes for p in n.disk.files() if "segment-" in p.name]
+            expect(max(sizes) < sum(sizes) / len(bed.nodes) / 2, f"one range has too much: {sorted(sizes)}")
+
+    return play
+
+
 def changed_while_reading(bed: Testbed, client: Client) -> None:
     origin = follower(bed)
     with half_read(bed, client, origin, "local") as job, recorded(bed, "edit", [origin.machine]):
@@ -161,3 +193,16 @@ CASES |= {
     for fault in (kill_node, pause_node, cut_off)
 }
 CASES["half_read_changed"] = changed_while_reading
+VICTIMS: dict[str, Callable[[Testbed], Node]] = {
+    "leader": Testbed.leader,
+    "owner": lambda bed: next(node for node in bed.nodes if node is not bed.leader()),
+    "reader": lambda bed: bed.nodes[-1],
+}
+CASES["late_reader_calm"] = late_reader(None, follower, "split")
+CASES |= {
+    f"late_reader_{moment}_{victim}_{fault.__name__}": late_reader(fault, victim_of, moment)
+    for moment in ("early", "split")
+    for victim, victim_of in VICTIMS.items()
+    for fault in (kill_node, pause_node, cut_off)
+}
+CLUSTERS = {name: (6, 6) for name in CASES if name.startswith("late_reader_")}

@@ -57,10 +57,11 @@ TEST_F(DeepFirstNight, ARestartLosesOneStage) {
   while (splits_given_.size() < 3) time_.step();
   time_.after(2000, [&] { nodes_.kill(5); });
   time_.after(3000, [&] { nodes_.restart(5); });
-  run_to_plan();
+  while (!cluster_.machine(kSimulatedJob)->source_set() && time_.now_ms() < 300'000) time_.step();
   ASSERT_GT(splits_given_.size(), 3U);
   EXPECT_EQ(splits_given_[3], splits_given_[2]);
-  EXPECT_EQ(source_set_.input.totals().bytes(), kInputBytes);
+  EXPECT_EQ(cluster_.machine(kSimulatedJob)->source_set().value_or(SourceSet()).input.totals().bytes(),
+            kInputBytes);
 }
 
 // Such a release had some nodes sort before others had listed, and gave each one split.

@@ -1,6 +1,7 @@
 #include "simulation/nodes.h"
 
 #include "base/keyed_hash.h"
+#include "exchange/owner/attempt_budget.h"
 #include "format/key_block.h"
 #include "protocol/segment_names.h"
 #include "simulation/real_disk.h"
@@ -84,6 +85,7 @@ void SimulatedNodes::kill(NodeId node) {
   dead.plan_epochs.clear();
   for (auto& [id, job] : jobs_) {
     for (auto& [owner, origins] : job.fences) origins.erase(node);
+    job.sources.erase(node);
   }
   end_tasks(node, Fault::kUnreachable, [](const Task&) { return true; });
 }
@@ -95,6 +97,9 @@ pb::Heartbeat SimulatedNodes::take_heartbeat(NodeId node) {
   heartbeat.set_inventory_version(nodes_[node].disk.version());
   heartbeat.set_news_version(nodes_[node].disk.news_version());
   heartbeat.set_waiting_on(std::exchange(nodes_[node].waiting_on, kNoNode));
+  heartbeat.set_waiting_ranges(std::ranges::count_if(nodes_[node].tasks, [](const Shared& task) {
+    return task->has_heads && task->request.run_range().awaits_sources();
+  }));
   heartbeat.set_cut_from(std::exchange(nodes_[node].cut_from, kNoNode));
   heartbeat.mutable_sent()->Resize(kCounters, 0);
   heartbeat.set_sent(index_of(Counter::kSort), all_sort_bytes_ / size());
@@ -102,7 +107,7 @@ pb::Heartbeat SimulatedNodes::take_heartbeat(NodeId node) {
 }
 
 void SimulatedNodes::share_plan(NodeId node, uint64_t job, uint64_t epoch, const std::string& plan) {
-  jobs_.at(job).splitters = KeyList(parse<pb::SharedPlan>(plan).splitters());
+  jobs_.at(job).splitters[epoch] = KeyList(parse<pb::SharedPlan>(plan).splitters());
   nodes_[node].plan_epochs[job] = epoch;
 }
 
@@ -140,8 +145,16 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
       return digest_files(jobs_.at(job).input, source.source().splits(), jobs_.at(job).known_files, false)
           .SerializeAsString();
     }
-    case pb::Request::kTakeSample:
-      return take_sample(jobs_.at(job).sorted.value_or(Buckets()), request.take_sample()).SerializeAsString();
+    case pb::Request::kTakeSample: {
+      pb::Sample taken = take_sample(jobs_.at(job).sorted.value_or(Buckets()), request.take_sample());
+      if (sample) taken.set_keys(sample(to_ids(request.take_sample().sources())).stored());
+      return taken.SerializeAsString();
+    }
+    case pb::Request::kSetSources:
+      if (pb::SetSources& told = jobs_.at(job).sources[node];
+          told.version() < request.set_sources().version())
+        told = request.set_sources();
+      return {};
     case pb::Request::kReadKeys: {
       const pb::FileName& name = open(node, request.read_keys().name()).name();
       const std::optional<Buckets>& sorted = jobs_.at(job).sorted;
@@ -217,7 +230,8 @@ pb::AuditReply SimulatedNodes::audit(NodeId node, uint64_t job, const pb::Audit&
     running.set_attempt(task->id);
     running.set_range(task->request.run_range().range());
     running.set_prepaid(funds_of(*task).prepaid());
-    running.set_granted_bytes(funds_of(*task).prepaid() ? task->granted_bytes : 0);
+    running.set_granted_bytes(task->granted_bytes % kNoLimitBytes);
+    running.set_plan_epoch(task->request.run_range().plan_epoch());
     running.set_certain_bytes(task->sort_bytes);
   }
   return reply;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "exchange/planning/plan.h"
 #include "protocol/rpc.h"
 #include "simulation/disk.h"
 #include "simulation/keys.h"
@@ -40,6 +41,9 @@ class SimulatedNodes {
     bool awaited = true;  // by a leader
     bool suspended = false;
     bool has_heads = false;
+    double due_share = 1;          // of the range's heads, that it has yet to fetch
+    uint64_t dropped_bytes = 0;    // which its allowance must pay for
+    uint64_t sources_version = 0;  // that it has followed
     double worked_ms = 0;
     bool asking = false;  // for funds
     uint64_t granted_bytes = 0;
@@ -109,6 +113,8 @@ class SimulatedNodes {
   void serve(NodeId node, uint64_t job, pb::Request request, Respond respond);
   pb::Heartbeat take_heartbeat(NodeId node);
   void share_plan(NodeId node, uint64_t job, uint64_t epoch, const std::string& plan);
+  // If set, it stands in for the sample of these sources.
+  std::function<KeyList(const Ids&)> sample;
   // Takes an owner's call to the leader, which lasts while `connection` does.
   std::function<void(const Task&, pb::Request, std::weak_ptr<const void> connection, Respond)> call_leader;
 
@@ -119,8 +125,9 @@ class SimulatedNodes {
     std::optional<Buckets> sorted;  // the files that the base does not have
     Totals totals;                  // of those
     Ids known_files;
-    std::map<uint64_t, Ids> splits;  // by source
-    KeyList splitters;
+    std::map<uint64_t, Ids> splits;             // by source
+    std::map<uint64_t, KeyList> splitters;      // by the plan's epoch
+    std::map<NodeId, pb::SetSources> sources;   // as each owner was last told
     std::map<NodeId, std::set<NodeId>> fences;  // for each owner, the origins that refuse it
     uint64_t sort_bytes = 0;
     std::map<uint64_t, std::string> outcomes;  // of attempts that have ended
@@ -143,6 +150,10 @@ class SimulatedNodes {
   void later(const Shared& task, int64_t usual_ms);
   void resume(const Shared& task);
   bool is_fenced(const Task& task) const;
+  double share_of(uint64_t job, const Ids& sources) const;
+  bool follow_sources(const Shared& task);
+  Bounds bounds_of(const Task& task) const;
+  uint64_t head_bytes(const Task& task) const;
   bool fetch_heads(const Shared& task);
   uint64_t obstacle(const Task& task);
   bool work_on(Task& task);

@@ -42,7 +42,7 @@ class Recovery : public testing::Test {
     crashed_ = machine.crashed(true);
     if (machine.crashed(false).empty())
       EXPECT_LE(nodes_.sort_bytes(kSimulatedJob),
-                sort_bound(ranges_ * nodes_.prefix_sum(kSplitBytes), kNodes));
+                sort_bound(ranges_ * nodes_.prefix_sum(range_bytes_), kNodes));
     if (committed_) kept_ranges_ = machine.scheduler()->kept_ranges();
   }
 
@@ -71,7 +71,7 @@ class Recovery : public testing::Test {
     while (!reached()) {
       time_.step();
       ASSERT_EQ(failure_, "");
-      ASSERT_LT(time_.now_ms(), 300'000);
+      ASSERT_LT(time_.now_ms(), 300'000) << progress().phase() << '\n' << cluster_.last_log_lines();
     }
   }
   void run_to_share(double share) {
@@ -119,6 +119,7 @@ class Recovery : public testing::Test {
   pb::JobSpec spec_ = spec_of(pb::INPUT_SHARED);
   pb::Dataset dataset_;
   uint32_t ranges_ = kRanges;
+  uint64_t range_bytes_ = kSplitBytes;
   uint64_t credit_bytes_per_split_ = 0;
   std::vector<NodeCommand> commands_;
   int64_t started_ms_ = 0;
@@ -263,8 +264,24 @@ TEST_F(Recovery, SoIsANodeThatSeldomRuns) {
   }
 }
 
-TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
+TEST_F(Recovery, AStragglerCostsOnlyItsOwnSlicesSoATightJobCanReplaceIt) {
   ranges_ = 6 * kNodes;
+  credit_bytes_per_split_ = kLongPrefixBytes;
+  nodes_.leave_nothing_over();
+  start(pb::INPUT_SHARED);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  nodes_.alter(3).slow = true;
+  run_to_commit();
+  EXPECT_GT(commands(pb::Request::kSortSplits), kNodes);
+  for (const NodeCommand& one : commands_) EXPECT_TRUE(one.request.cancel().needing().empty());
+  EXPECT_TRUE(crashed_.empty());
+}
+
+// Its slices of the open ranges alone outweigh the nodes' allowances.
+TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
+  range_bytes_ = 16 * kSplitBytes;
+  nodes_.set_costs({range_bytes_, 2, 1000, 100, 600, 100});
+  ranges_ = 4 * kNodes;
   credit_bytes_per_split_ = kLongPrefixBytes;
   nodes_.leave_nothing_over();
   start(pb::INPUT_SHARED);

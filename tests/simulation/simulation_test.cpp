@@ -86,13 +86,21 @@ class Schedule {
     ++coverage_.commands[request.body_case()];
     if (request.has_sort_splits())
       EXPECT_TRUE(sources_.insert(request.sort_splits().source()).second) << "a source's id is reused";
+    if (request.has_set_sources())
+      check_cover(request.set_sources().source_set(), request.set_sources().has_input());
     if (!request.has_run_range()) return;
     EXPECT_TRUE(attempts_.insert(request.run_range().attempt()).second) << "an attempt's id is reused";
+    check_cover(request.run_range().source_set(), !request.run_range().awaits_sources());
+  }
+
+  void check_cover(const pb::IdSet& sources, bool may_merge) {
     std::vector<int> readings(splits());
-    for (const uint64_t source : to_ids(request.run_range().source_set())) {
+    for (const uint64_t source : to_ids(sources)) {
       for (const uint64_t split : nodes_.splits_of(kSimulatedJob, source)) ++readings.at(split);
     }
-    EXPECT_EQ(std::ranges::count(readings, 1), splits()) << "an attempt must cover each split exactly once";
+    EXPECT_LE(std::ranges::max(readings), 1);
+    if (may_merge)
+      EXPECT_EQ(std::ranges::count(readings, 1), splits()) << "an attempt must cover each split exactly once";
   }
 
   void check_bound(const std::set<NodeId>& crashed) {

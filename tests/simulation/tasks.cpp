@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "protocol/segment_names.h"
 #include "protocol/timing.h"
 #include "simulation/nodes.h"
@@ -48,6 +50,7 @@ int64_t SimulatedNodes::begin(Task& task) {
     return costs_.split_ms * std::ssize(cut_stage(*task.request.mutable_sort_splits()));
   if (request.has_run_range()) {
     task.pulling = &source_set_of(task);
+    if (request.run_range().awaits_sources()) task.due_share = share_of(task.job, *task.pulling);
   } else if (const auto recovery_files = recovery_files_of(task);
              request.has_rebuild() && !recovery_files.empty()) {
     Ids sources = to_ids(recovery_files.front()->segment().source_set());
@@ -88,7 +91,9 @@ void SimulatedNodes::resume(const Shared& task) {
   Node& node = nodes_[task->node];
   const bool awaits_target =
       task->target != kNoNode && nodes_[task->target].paused && !task->request.has_run_range();
-  if (node.paused || awaits_target || !fetch_heads(task)) {
+  if (!node.paused && !follow_sources(task)) {
+    end(task, Fault::kCancelled);
+  } else if (node.paused || awaits_target || !fetch_heads(task)) {
     later(task, 50);
   } else if (node.tasks_to_fail > 0) {
     --node.tasks_to_fail;
@@ -111,10 +116,15 @@ void SimulatedNodes::resume(const Shared& task) {
   }
 }
 
+Bounds SimulatedNodes::bounds_of(const Task& task) const {
+  const pb::RunRange& run = task.request.run_range();
+  return Bounds::of_range(jobs_.at(task.job).splitters.at(run.plan_epoch()), run.range());
+}
+
 Buckets SimulatedNodes::input_of(const Task& task) const {
   const Job& job = jobs_.at(task.job);
   if (!job.sorted) return {};
-  return buckets_within(*job.sorted, Bounds::of_range(job.splitters, task.request.run_range().range()));
+  return buckets_within(*job.sorted, bounds_of(task));
 }
 
 uint64_t SimulatedNodes::size_of(const Buckets& keys) const {
@@ -129,19 +139,61 @@ bool SimulatedNodes::is_fenced(const Task& task) const {
          });
 }
 
+double SimulatedNodes::share_of(uint64_t job, const Ids& sources) const {
+  size_t splits = 0;
+  for (const uint64_t source : sources) splits += splits_of(job, source).size();
+  return static_cast<double>(splits) / static_cast<double>(jobs_.at(job).input.splits);
+}
+
+uint64_t SimulatedNodes::head_bytes(const Task& task) const {
+  const pb::RunRange& run = task.request.run_range();
+  const bool compares = run.has_update() && !run.update().extends_base() && !run.update().by_heads();
+  return size_of(input_of(task)) / (compares ? 32 : 4);
+}
+
+// As node/owner/gatherer.cpp does it. Returns false if the attempt's range has been split.
+bool SimulatedNodes::follow_sources(const Shared& task) {
+  if (!task->request.run_range().follows_sources() || task->pulling == nullptr) return true;
+  Job& job = jobs_.at(task->job);
+  const pb::SetSources& told = job.sources[task->node];
+  if (told.version() <= std::max(task->id, task->sources_version)) return true;
+  task->sources_version = told.version();
+  pb::RunRange& run = *task->request.mutable_run_range();
+  if (told.plan_epoch() > run.plan_epoch()) {
+    const Bounds bounds = bounds_of(*task);
+    const auto [first, last] = job.splitters.at(told.plan_epoch()).ranges_within(bounds.from, bounds.to);
+    if (first != last) return false;
+    run.set_range(first);
+    run.set_plan_epoch(told.plan_epoch());
+  }
+  *run.mutable_source_set() = told.source_set();
+  *run.mutable_input() = told.input();
+  run.set_awaits_sources(!told.has_input());
+  const Ids& earlier = *std::exchange(task->pulling, &source_set_of(*task));
+  Ids kept;
+  std::ranges::set_intersection(earlier, *task->pulling, std::back_inserter(kept));
+  // If it is part of the way through its sources, it has the worst part.
+  const double fetched_share = share_of(task->job, earlier) - (task->has_heads ? 0 : task->due_share);
+  const double dropped_share =
+      std::min(fetched_share, share_of(task->job, earlier) - share_of(task->job, kept));
+  task->dropped_bytes += std::llround(dropped_share * static_cast<double>(head_bytes(*task)));
+  task->due_share = share_of(task->job, *task->pulling) - fetched_share + dropped_share;
+  task->has_heads &= kept.size() == task->pulling->size();
+  return true;
+}
+
 // An attempt's heads all cross at its first step, so one that is stopped later has wasted the most.
 bool SimulatedNodes::fetch_heads(const Shared& task) {
   if (task->has_heads || !task->request.has_run_range()) return true;
   Job& job = jobs_.at(task->job);
   task->suspended |= is_fenced(*task);
   if (task->suspended || task->asking) return false;
-  const pb::RunRange& run = task->request.run_range();
-  const bool compares = run.has_update() && !run.update().extends_base() && !run.update().by_heads();
-  const uint64_t bytes = size_of(input_of(*task)) / (compares ? 32 : 4);
-  if (funds_of(*task).prepaid() && task->granted_bytes < bytes) {
+  const uint64_t bytes = std::llround(task->due_share * static_cast<double>(head_bytes(*task)));
+  const uint64_t needed_bytes = funds_of(*task).prepaid() ? task->sort_bytes + bytes : task->dropped_bytes;
+  if (task->granted_bytes < needed_bytes) {
     pb::Request request;
     request.mutable_ask_funds()->set_attempt(task->id);
-    request.mutable_ask_funds()->set_bytes(bytes - task->granted_bytes);
+    request.mutable_ask_funds()->set_bytes(needed_bytes - task->granted_bytes);
     task->asking = true;
     call_leader(*task, request, task, [asker = std::weak_ptr(task)](const Reply& reply) {
       const Shared waiting = asker.lock();
@@ -150,7 +202,8 @@ bool SimulatedNodes::fetch_heads(const Shared& task) {
     });
     return false;
   }
-  job.sort_bytes += task->sort_bytes = bytes;
+  task->sort_bytes += bytes;
+  job.sort_bytes += bytes;
   all_sort_bytes_ += bytes;
   return task->has_heads = true;
 }
@@ -215,6 +268,8 @@ void SimulatedNodes::pull(const Shared& task) {
   } else if (source != 0 && (nodes_[origin].paused || time_.below(30) != 0)) {
     nodes_[task->node].waiting_on = origin;
     later(task, costs_.range_ms / 3);
+  } else if (run.awaits_sources()) {
+    later(task, 50);
   } else if (!range_work_ms_.empty() && !work_on(*task)) {
     later(task, costs_.range_ms);
   } else {
@@ -305,7 +360,7 @@ pb::Receipt SimulatedNodes::sort(const Task& task) {
 
 void SimulatedNodes::finish_range(Task& task) {
   const pb::RunRange& run = task.request.run_range();
-  const Bounds bounds = Bounds::of_range(jobs_.at(task.job).splitters, run.range());
+  const Bounds bounds = bounds_of(task);
   Buckets keys = input_of(task);
   const Totals added = totals_of(keys);
   for (const pb::SegmentNames& slice : run.base_slices()) {

@@ -79,6 +79,13 @@ void Auditor::conclude(Audit& audit) {
   // Those of a node that has gone since are found again when it returns.
   std::erase_if(audit.running,
                 [&](const auto& one) { return !job_.world.up(audit.owners.at(one.attempt())); });
+  // The number of such a range is that of before some were split.
+  const uint64_t least_epoch = job_.plan ? job_.plan->least_epoch() : 0;
+  std::erase_if(audit.running, [&](const pb::RunningAttempt& one) {
+    if (one.plan_epoch() >= least_epoch || job_.budget.knows(one.attempt())) return false;
+    job_.call_off(audit.owners.at(one.attempt()), one.attempt());
+    return true;
+  });
   const uint64_t plans_due_bytes = plan_bytes_ * (job_.nodes() - audit.plan_holders);
   const std::set<uint64_t> resumed =
       job_.budget.end_audit(audit.sent_bytes + plans_due_bytes, audit.running, audit.was_due);

@@ -34,6 +34,37 @@ void JobBudget::set_plan(const pb::Plan& plan) {
   prefix_credit_ = as_signed(plan.prefix_credit());
 }
 
+bool JobBudget::can_split(const Ids& split, uint64_t more_ranges, uint64_t other_bytes) const {
+  uint64_t bytes = other_bytes;
+  int64_t slices = 0;
+  for (const uint64_t range : split) {
+    bytes += ranges_.at(range).self_funded ? usual_bytes(static_cast<uint32_t>(range)) : 0;
+    slices = std::max(slices, ranges_[range].slices);
+  }
+  return can_stake(bytes + (more_ranges * (command_bytes_ + (slices * (kSliceCostBytes + kHandshakeBytes)))));
+}
+
+void JobBudget::split(const pb::Plan& plan, const std::vector<uint32_t>& pieces) {
+  invariant(pieces.size() == ranges_.size() && finished_.weight == 0, "ranges are split before any is done");
+  std::vector<uint32_t> first;
+  const std::vector<Range> earlier = std::exchange(ranges_, {});
+  worth_bytes_ = wasted_bytes_ = raw_.weight = 0;
+  for (size_t at = 0; at < earlier.size(); ++at) {
+    first.push_back(static_cast<uint32_t>(ranges_.size()));
+    for (uint32_t piece = 0; piece < pieces[at]; ++piece) {
+      Range& range = ranges_.emplace_back(earlier[at]);
+      raw_.weight += range.weight = plan.weights().at(static_cast<int>(ranges_.size()) - 1);
+      if (pieces[at] > 1) range.wasted_bytes = 0;
+      worth_bytes_ += worth_bytes(range);
+      wasted_bytes_ += range.wasted_bytes;
+    }
+  }
+  for (auto& [id, attempt] : attempts_) {
+    attempt.pieces = pieces[attempt.range];
+    attempt.range = first[attempt.range];
+  }
+}
+
 void JobBudget::set_sources(const SourceSet& source_set, ClusterShape cluster,
                             const std::vector<uint32_t>& slices) {
   if (ranges_.empty()) {
@@ -135,10 +166,12 @@ void JobBudget::close(uint64_t id, int64_t wasted_bytes) {
   most_at_risk_ = SIZE_MAX;
   if (attempt.prepaid) return;
   --self_funded_;
-  change(attempt.range, [&](Range& range) {
-    range.self_funded = false;
-    range.wasted_bytes = std::max<int64_t>(0, wasted_bytes);
-  });
+  for (uint32_t piece = 0; piece < attempt.pieces; ++piece) {
+    change(attempt.range + piece, [&](Range& range) {
+      range.self_funded = false;
+      range.wasted_bytes = attempt.pieces == 1 ? std::max<int64_t>(0, wasted_bytes) : 0;
+    });
+  }
 }
 
 // The loss of an origin wastes all open attempts. It cannot be told from a cut, so the bound must pay for
@@ -320,6 +353,11 @@ bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_over
   // Attempts that are stopped now do not add the half that an audit expects of them.
   const bool is_by_audit = finished_.weight == 0 && begun_.has_value();
   return can_waste(is_by_audit ? open_bytes() / 3 * 2 : open_bytes(), lost, new_sources, may_overdraw);
+}
+
+bool JobBudget::can_drop(double share, const Ids& lost, uint64_t new_sources) const {
+  return can_waste(static_cast<uint64_t>(share * static_cast<double>(open_bytes())), lost, new_sources,
+                   false);
 }
 
 bool JobBudget::can_waste(uint64_t waste_bytes, const Ids& lost, uint64_t new_sources,

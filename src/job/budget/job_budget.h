@@ -21,6 +21,11 @@ class JobBudget {
   JobBudget(uint64_t nodes, bool inherited);
 
   void set_plan(const pb::Plan& plan);
+  // Whether so many more ranges can be paid for, with these other bytes, and the attempts at the `split`
+  // ones.
+  bool can_split(const Ids& split, uint64_t more_ranges, uint64_t other_bytes) const;
+  // Each range of the earlier plan has become so many of this one.
+  void split(const pb::Plan& plan, const std::vector<uint32_t>& pieces);
   // `slices` has, for each range, how many of the sources it asks. It is empty while some are missing.
   void set_sources(const SourceSet& source_set, ClusterShape cluster, const std::vector<uint32_t>& slices);
   // A segment shows the range's part of D. It is income once the range has no self-funded attempt open.
@@ -77,6 +82,8 @@ class JobBudget {
   // Whether the job is likely to finish if all open attempts are stopped, the `lost` ranges are done again,
   // and that many sources replace one. The surplus must cover that, unless `may_overdraw`.
   bool can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const;
+  // The same if they go on, and drop only that share of their slices.
+  bool can_drop(double share, const Ids& lost, uint64_t new_sources) const;
   // Estimates of what an attempt costs, and of what it would with whole keys.
   uint64_t usual_bytes(uint32_t range) const;
   uint64_t slices(uint32_t range) const { return static_cast<uint64_t>(ranges_.at(range).slices); }
@@ -98,6 +105,7 @@ class JobBudget {
     int64_t granted_bytes = 0;
     bool moves_base = false;
     bool unheard = false;
+    uint32_t pieces = 1;  // of its range, which has been split since; all of their keys pay for it
   };
   struct Rate {
     int64_t bytes = 0;

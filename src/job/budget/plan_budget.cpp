@@ -18,8 +18,7 @@ constexpr uint64_t kHeartbeatBytes = 144;
 uint64_t range_cost_bytes(const SourceSet& source_set) {
   constexpr uint64_t kCallsBytes = 1500;
   constexpr uint64_t kCoveredSourceBytes = 8;
-  return kCallsBytes + (5 * source_set.set.ByteSizeLong()) +
-         (kCoveredSourceBytes * source_set.sources.size());
+  return kCallsBytes + (5 * source_set.set.ByteSizeLong()) + (kCoveredSourceBytes * source_set.count());
 }
 
 uint64_t unmoved_base_bytes(uint64_t base_credit) { return kSliceCostBytes + (base_credit / 8 * 15); }
@@ -27,7 +26,7 @@ uint64_t unmoved_base_bytes(uint64_t base_credit) { return kSliceCostBytes + (ba
 PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
     : nodes_(cluster.nodes),
       // Any node may hold some of the base.
-      sources_(source_set.base_keys > 0 ? nodes_ : source_set.sources.size()),
+      sources_(source_set.base_keys > 0 ? nodes_ : source_set.count()),
       early_bytes_(4 * early_handshakes_bytes(source_set.prefix_credit)),
       catalog_copies_(cluster.keepers + kEtcdCopies),
       range_cost_bytes_(range_cost_bytes(source_set) + (kManifestLineBytes * catalog_copies_) +
@@ -36,7 +35,7 @@ PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
   // A list of splits is in a command, with its chunks, and in two metadata; and a sort may be raced twice.
   constexpr uint64_t kSplitListCopies = 15;
   const uint64_t keys = source_set.input.totals().keys() + source_set.base_keys;
-  const uint64_t debtors = source_set.sources.size() + (source_set.base_keys > 0 ? 1 : 0);
+  const uint64_t debtors = source_set.count() + (source_set.base_keys > 0 ? 1 : 0);
   debt_bytes_ = std::min(kJobDebtBytes, 2 * keys) + std::min(kSourceDebtBytes * debtors, 4 * keys);
   const uint64_t cost_bytes = (kNodeCostBytes * nodes_) +
                               ((kCatalogCopyCostBytes + (kReportLineBytes * nodes_)) * catalog_copies_) +

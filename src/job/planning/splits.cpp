@@ -54,6 +54,11 @@ const pb::FileListing* Splits::listing(uint64_t split) const {
   return found != listings.end() && found->node() == node ? &*found : nullptr;
 }
 
+double Splits::size(uint64_t split) const {
+  const pb::FileListing* files = local() ? listing(split) : nullptr;
+  return static_cast<double>(1 + (files != nullptr ? files->megabytes() : weight(split)));
+}
+
 std::optional<NodeId> Splits::wanted_reader(uint64_t split) const {
   if (chunks_.empty()) return std::nullopt;
   const pb::Chunk& chunk = *chunks_[split].chunk;

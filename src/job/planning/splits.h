@@ -33,6 +33,8 @@ class Splits {
   uint64_t weight(uint64_t split) const {
     return chunks_.empty() ? 1 : chunks_[split].chunk->totals().bytes();
   }
+  // Its share of the input, in some unit. Unlike the weight, it tells one node's own files from another's.
+  double size(uint64_t split) const;
   // The node that was first sent the split, if that is a chunk of mostly blank lines. Such a chunk may have
   // no prefix to pay for its name, and one node's chunks of a load have consecutive ids, which are named at
   // once.

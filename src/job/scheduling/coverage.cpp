@@ -12,7 +12,10 @@ constexpr size_t kMostListed = 32;
 }  // namespace
 
 Coverage::Coverage(const SourceSet& source_set, const KeyList& splitters)
-    : all_(source_set.set), sources_(source_set.extents.size()), ranges_(splitters.size() + 1) {
+    : all_(source_set.set),
+      sources_(source_set.extents.size()),
+      missing_(source_set.missing),
+      ranges_(splitters.size() + 1) {
   std::vector<std::pair<size_t, size_t>> spans;  // each source's first and last range
   std::vector<int64_t> counts(splitters.size() + 2);
   for (const SourceSet::Extent& extent : source_set.extents) {
@@ -31,7 +34,7 @@ Coverage::Coverage(const SourceSet& source_set, const KeyList& splitters)
     const bool listed = count <= kMostListed && count < sources_;
     has_few_.push_back(listed);
     if (listed && count > 0) few_[range];
-    slices_ += listed ? count : sources_;
+    slices_ += (listed ? count : sources_) + missing_;
   }
   for (size_t position = 0; position < sources_; ++position) {
     const auto [first, last] = spans[position];
@@ -53,6 +56,8 @@ pb::IdSet Coverage::sources_to_ask(uint32_t range) const {
   return has_few_[range] ? to_id_set(listed(range)) : all_;
 }
 
-uint32_t Coverage::slices(uint32_t range) const { return has_few_[range] ? listed(range).size() : sources_; }
+uint32_t Coverage::slices(uint32_t range) const {
+  return (has_few_[range] ? listed(range).size() : sources_) + missing_;
+}
 
 }  // namespace prefixsort

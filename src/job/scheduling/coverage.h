@@ -18,7 +18,8 @@ class Coverage {
   pb::IdSet sources_to_ask(uint32_t range) const;
   // Those of a range that has few. Otherwise none.
   Ids listed(uint32_t range) const { return few_.contains(range) ? few_.at(range) : Ids(); }
-  // How many are asked.
+  bool has_few(uint32_t range) const { return has_few_[range]; }
+  // How many are asked, if every source that is missing turns out to have keys there.
   uint32_t slices(uint32_t range) const;
   uint64_t slices() const { return slices_; }
   // The share of its own ranges that a source sorts before this one, for the source where that is largest.
@@ -27,6 +28,7 @@ class Coverage {
  private:
   pb::IdSet all_;
   size_t sources_;
+  size_t missing_;
   std::vector<bool> has_few_;       // by range
   std::map<size_t, Ids> few_;       // the sources of those that have any
   std::map<size_t, float> places_;  // of those

@@ -67,26 +67,6 @@ void Scheduler::order_ranges() {
   pending_ = std::move(pending);
 }
 
-void Scheduler::set_sources(const SourceSet& source_set) {
-  const bool has_same_credit = std::exchange(credit_, source_set.prefix_credit) == source_set.prefix_credit;
-  if (std::exchange(sources_, source_set.sources) != source_set.sources) {
-    coverage_ = Coverage(source_set, splitters_);
-    if (plan_.stray() > 0) order_ranges();
-  } else if (has_same_credit) {
-    return;
-  }
-  std::vector<uint32_t> slices(ranges_.size());
-  for (uint32_t number = 0; number < slices.size(); ++number) {
-    if (ranges_[number].is_gap) continue;
-    const std::optional<Base::Overlap>& base = ranges_[number].base;
-    slices[number] =
-        coverage_.slices(number) + (base && job_.extends_base() ? base->most_slices(job_.nodes()) : 0);
-  }
-  SourceSet priced = source_set;
-  if (plan_.joins_base()) priced.base_keys = base_keys_;
-  job_.budget.set_sources(priced, job_.shape(), slices);
-}
-
 Ids Scheduler::winners() const {
   Ids attempts;
   for (const Range& range : ranges_) {
@@ -116,7 +96,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   received_.resize(job_.nodes());
   pace_.update();
   for (const uint64_t number : std::exchange(job_.begun_ranges, {})) ranges_.at(number).moved = everything();
-  awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
+  awaits_input_ = job_.input_is_away && (has_pending() || std::ranges::any_of(load_, std::identity()));
   // If the commit waits long for a few disks, recovery files take the place of their runs.
   if (!all_safe()) unsafe_ms_ = job_.now_ms();
   if (job_.now_ms() - unsafe_ms_ > kCopyStallMs && unsynced_sources() > 0 &&
@@ -145,22 +125,24 @@ void Scheduler::advance(const SourceSet* source_set) {
     if (checks_.have_all_passed()) unchecked_.clear();
     for (const uint32_t number : std::exchange(unchecked_, {})) check_base(number);
   }
-  recover(source_set != nullptr);
+  const bool may_start = source_set != nullptr && job_.plan_epoch != 0;
+  recover(may_start && source_set->is_complete());
   unpaid_ = base_is_away_ = false;
   unable_holder_ = kNoNode;
-  if (job_.awaits_removals() || source_set == nullptr) return start_checks();
-  hand_back(*source_set);
-  hand_out(*source_set);
+  if (source_set != nullptr) tell_owners(*source_set);
+  if (job_.awaits_removals() || !may_start) return start_checks();
+  if (is_final(*source_set) || may_begin_without_all()) hand_out(*source_set);
   hand_out_updates(*source_set);
   start_checks();
-  if (!needs_source_set() && job_.now_ms() >= next_race_ms_) race(*source_set);
+  if (!has_pending() && is_final(*source_set) && job_.now_ms() >= next_race_ms_) race(*source_set);
 }
 
 void Scheduler::resume(const OwnedAttempt& found) {
   load_.resize(job_.nodes());
   NodeCommand command{.node = found.owner};
   command.request.set_await_range(found.attempt);
-  start(std::move(command), found.range, found.attempt);
+  start(std::move(command), found.range, found.attempt).follows = job_.follows_sources();
+  has_news_ = true;
   to_review_.insert(found.range);
 }
 
@@ -276,7 +258,7 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   ranges_[number].work.push_back(&*work);
   if (is_attempt) {
     ++load_[work->node];
-    pace_.note_start(work->node, ranges_[number].weight);
+    pace_.note_start(work->node, work->weight = ranges_[number].weight);
   }
   command.settled = [=, this](const Outcome& outcome) {
     settle(*work, outcome);
@@ -328,7 +310,10 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   run.set_range(number);
   run.set_plan_epoch(job_.plan_epoch);
   *run.mutable_source_set() = coverage_.sources_to_ask(number);
-  *run.mutable_input() = source_set.input;
+  const bool follows = job_.follows_sources() && !race;
+  run.set_follows_sources(follows);
+  run.set_awaits_sources(!is_final(source_set));
+  if (is_final(source_set)) *run.mutable_input() = source_set.input;
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_recovery_target(command.target);
   *run.mutable_funds() = *funds;
@@ -341,7 +326,10 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     run.mutable_update()->set_extends_base(true);
     run.mutable_update()->set_sieve_secret(source_set.sieve_secret);
   }
-  start(std::move(command), number, attempt).updates = whole_keys;
+  Work& work = start(std::move(command), number, attempt);
+  work.updates = whole_keys;
+  work.follows = follows;
+  work.sources_mark = sources_mark_;
   return true;
 }
 
@@ -367,8 +355,7 @@ bool Scheduler::may_own(NodeId node) const { return job_.picker.trusted(node) &&
 // Every range needs such an origin, so its core is better spent on serving. Until its speed has been
 // measured, a late start is the only sign there is.
 bool Scheduler::holds_up_others(NodeId node) const {
-  const NodeView& view = job_.world.nodes[node];
-  return (view.is_behind && view.speed < 1) || job_.picker.is_late(node);
+  return job_.world.nodes[node].is_behind || job_.picker.is_late(node);
 }
 
 // Whether a slow node would finish one more range before the others have done all the rest.
@@ -379,12 +366,18 @@ bool Scheduler::is_in_time(NodeId node, uint64_t weight) const {
              speed * static_cast<double>(total_weight_ - safe_weight_);
 }
 
-// A range that waits holds no slot, as far as the node has memory for it. But if its origin were replaced, it
-// would be sorted again, so the budget must be able to spare that.
+// A range that needs nothing from the link just now holds no slot. If an origin were replaced, one that does
+// not follow the sources would be sorted again, so the budget must be able to spare that.
 unsigned Scheduler::slots_taken(NodeId node) const {
   const unsigned waiting = std::min(load_[node], job_.world.nodes[node].waiting_ranges);
-  const bool may_wait = waiting > 0 && load_[node] < most_open_ranges(job_.memory_bytes) &&
-                        (job_.record.spec().input_kind() == pb::INPUT_LOCAL ||
+  // One that follows them waits on disk, and takes memory only to list its slices.
+  constexpr uint64_t kSliceBytes = 1 << 10;
+  const uint64_t most = std::max<uint64_t>(
+      most_open_ranges(job_.memory_bytes),
+      job_.follows_sources() ? std::min<uint64_t>(64, job_.memory_bytes / 64 / kSliceBytes / load_.size())
+                             : 0);
+  const bool may_wait = waiting > 0 && load_[node] < most &&
+                        (job_.record.spec().input_kind() == pb::INPUT_LOCAL || job_.follows_sources() ||
                          job_.budget.can_spare(work_.size() * job_.budget.usual_bytes(0)));
   return load_[node] - (may_wait ? waiting : 0);
 }
@@ -502,7 +495,7 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
   to_review_.insert(work.range);
   if (work.is_attempt) {
     --load_[work.node];
-    pace_.note_end(work.node, range.weight,
+    pace_.note_end(work.node, work.weight,
                    outcome.error ? std::nullopt : std::optional(job_.now_ms() - work.started_ms));
     job_.budget.settle(work.attempt, outcome.spending);
     if (!outcome.spending && !job_.world.up(work.node))

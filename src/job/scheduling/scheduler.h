@@ -19,12 +19,15 @@ class Scheduler {
 
   // Prices the ranges by these sources. Attempts that a new leader takes over need that too.
   void set_sources(const SourceSet& source_set);
+  // Takes on the plan as it is now, with `JobSetting::pieces`.
+  void split_ranges();
   // Without a source set, only what is finished already is seen to.
   void advance(const SourceSet* source_set);
   // Waits for an attempt that an earlier command has started.
   void resume(const OwnedAttempt& found);
-  // Stops the attempts that still need the origin, and its own if it may own none.
-  void stop_waiting_for(NodeId origin);
+  // Stops its own attempts if it may own none. Others go on without it, or if not `keeps`, stop if they need
+  // it.
+  void stop_waiting_for(NodeId origin, bool keeps);
   // An owner has run out of allowance. Returns how much more it gets.
   uint64_t extend(const pb::AskFunds& ask);
   // Why no range can move just now, or nothing if some can.
@@ -35,7 +38,11 @@ class Scheduler {
   // Those that were finished, but cannot be had back without the nodes that are down, and these.
   Ids lost_ranges(const std::set<NodeId>& doubted) const;
 
-  bool needs_source_set() const { return !pending_.empty() || !pending_updates_.empty(); }
+  // Those that are under way on these nodes, or on nodes that are down.
+  Ids open_ranges(const std::set<NodeId>& doubted) const;
+
+  bool has_pending() const { return !pending_.empty() || !pending_updates_.empty(); }
+  bool needs_source_set() const;
   bool all_safe() const { return safe_ranges_ == ranges_.size() && unchecked_.empty(); }
   // The sources that the commit waits for.
   size_t unsynced_sources() const;
@@ -59,7 +66,10 @@ class Scheduler {
     bool called_off = false;
     bool protects = false;
     bool updates = false;
-    bool starved = false;  // it waits for more allowance
+    bool starved = false;       // it waits for more allowance
+    bool follows = false;       // the sources
+    uint64_t sources_mark = 0;  // of those that it has been given, if that is known
+    uint64_t weight = 0;
   };
   struct Range {
     uint64_t weight = 1;
@@ -94,7 +104,6 @@ class Scheduler {
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
   NodeId choose_recovery_target(uint32_t number, NodeId owner);
-  void hand_back(const SourceSet& source_set);
   void hand_out(const SourceSet& source_set);
   std::vector<NodeId> owners(unsigned slots) const;
   unsigned update_slots(const SourceSet& source_set) const;
@@ -104,6 +113,11 @@ class Scheduler {
   bool holds_up_others(NodeId node) const;
   bool is_in_time(NodeId node, uint64_t weight) const;
   unsigned slots_taken(NodeId node) const;
+
+  // See scheduler_sources.cpp.
+  bool is_final(const SourceSet& source_set) const;
+  bool may_begin_without_all() const;
+  void tell_owners(const SourceSet& source_set);
 
   // See scheduler_updates.cpp.
   void hand_out_updates(const SourceSet& source_set);
@@ -133,9 +147,18 @@ class Scheduler {
   SafetyJudge judge_;
   KeyList splitters_;
   uint64_t total_weight_;
-  std::optional<Ids> sources_;
-  Coverage coverage_{{}, splitters_};  // by those
-  uint64_t credit_ = 0;                // likewise
+  // The source set, as it was last priced.
+  struct Priced {
+    Ids sources;
+    uint64_t missing = 0;
+    uint64_t credit = 0;
+  };
+  std::optional<Priced> priced_;
+  Coverage coverage_{{}, splitters_};
+  std::optional<uint64_t> paid_slices_;  // the surplus has had room for so many
+  uint64_t sources_mark_ = 0;            // tells one source set from another
+  bool has_news_ = false;                // for some owner
+  int64_t next_news_ms_ = 0;
   OwnerPace pace_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
@@ -158,8 +181,7 @@ class Scheduler {
   NodeId unable_holder_ = kNoNode;  // or for a copy, since this one's disk has failed it
   int64_t began_ms_ = job_.now_ms();
   CopyChecks checks_{job_.world, job_.record.spec().merge()};
-  std::set<uint32_t> unchecked_;        // ranges that rest on copies of the base which have yet to be read
-  std::map<uint32_t, NodeId> stopped_;  // ranges that lost an origin. That node has kept their other slices
+  std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
   std::list<Work> work_;                                             // the oldest first

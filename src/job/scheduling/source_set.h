@@ -8,7 +8,7 @@
 
 namespace prefixsort {
 
-// Sources that hold every split of the input exactly once.
+// Sources that hold every split of the input at most once, and if it is complete, exactly once.
 struct SourceSet {
   struct Extent {
     std::string first;  // no key is below this
@@ -24,6 +24,10 @@ struct SourceSet {
   uint64_t split_list_bytes = 0;  // in the sources' metadata
   uint64_t base_keys = 0;         // that take part as one more source, if the plan joins the base's ranges
   bool is_open = false;           // some are, so the credit will grow
+  // How many more are expected. `front_coded_bytes` has a guess for them, and nothing else does.
+  uint64_t missing = 0;
+  bool is_complete() const { return missing == 0; }
+  uint64_t count() const { return sources.size() + missing; }
   uint64_t bytes_on(NodeId origin) const {
     uint64_t bytes = 0;
     for (size_t at = 0; at < sources.size(); ++at)

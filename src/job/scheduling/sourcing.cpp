@@ -93,6 +93,50 @@ SourceSet Sourcing::line_up(Ids sources) const {
   return source_set;
 }
 
+SourceSet Sourcing::line_up_partly(const Cover& cover) {
+  constexpr double kMostOfTheInput = 0.75;
+  SourceSet ready = line_up(cover.sources);
+  double read_size = 0;
+  double all_size = 0;
+  for (uint64_t split = 0; split < cover.covered.size(); ++split) {
+    all_size += splits_.size(split);
+    read_size += cover.covered[split] ? splits_.size(split) : 0;
+  }
+  if (read_size > 0) {
+    ready.front_coded_bytes =
+        std::llround(static_cast<double>(ready.front_coded_bytes) * all_size / read_size);
+  } else if (job_.plan) {
+    ready.front_coded_bytes =
+        job_.extends_base() ? job_.plan->changed_bytes() : job_.plan->front_coded_bytes();
+  }
+  // Later stages, and sorts that have yet to be given, are taken to be as long as those so far.
+  const size_t usual_splits = std::max<size_t>(
+      1, cover.sources.empty() ? splits_.count() / job_.nodes() : cover.splits / cover.sources.size());
+  const auto sources_for = [&](size_t splits) { return (splits + usual_splits - 1) / usual_splits; };
+  size_t ungiven = splits_.count() - cover.splits;
+  for (const auto& [source, sort] : sorts_) {
+    ready.missing += sort.stage_splits > 0 ? sources_for(sort.splits.size()) : 1;
+    ungiven -= std::min(ungiven, sort.splits.size());
+  }
+  ready.missing += sources_for(ungiven);
+  mostly_read_ms_ = read_size >= kMostOfTheInput * all_size ? mostly_read_ms_.value_or(job_.now_ms())
+                                                            : std::optional<int64_t>();
+  return ready;
+}
+
+// An early plan has less credit to spend, and costs each owner a few calls. Sources that are sorted in full
+// are of keys that leave little credit. Input that is in order says nothing of the keys that are missing.
+bool Sourcing::is_mostly_read() const {
+  if (source_set_ || !ready_ || !ready_->is_open || !mostly_read_ms_) return false;
+  const int64_t late_ms = job_.now_ms() - *mostly_read_ms_;
+  if (late_ms < std::max(heartbeat_ms(job_.nodes()) / 2, (*mostly_read_ms_ - began_ms_) / 8)) return false;
+  const std::string& last_start =
+      std::ranges::max_element(ready_->extents, {}, &SourceSet::Extent::first)->first;
+  return std::ranges::all_of(ready_->extents, [&](const SourceSet::Extent& extent) {
+    return last_start.compare(0, extent.last.size(), extent.last) <= 0;
+  });
+}
+
 void Sourcing::adopt(Ids sources) {
   if (const std::string object = find_damaged_object(job_.files, sources, splits_.local()); !object.empty()) {
     if (!std::exchange(job_.doubts_ranges, true)) return look_again();
@@ -239,7 +283,7 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
     return;
   }
   free_names_bytes_ -= std::min(names_bytes, free_names_bytes_);
-  ++generation_;
+  if (generation_++ == 0) began_ms_ = job_.now_ms();
   const bool sifts = can_sift(job_);
   for (auto& [node, splits] : shares) {
     sorters_.insert(node);
@@ -309,9 +353,11 @@ void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
   const int64_t took_ms = job_.now_ms() - sort.started_ms;
   job_.sort_ms.try_emplace(origin_of(source), took_ms);
   const bool most_are_done = ms_per_weight_.size() > sorts_.size();
-  if (most_are_done && !job_.disturbed &&
-      took_ms > std::lround(1.25 * usual_ms_per_weight() * sort.weight) + heartbeat_ms(job_.nodes()))
-    job_.picker.note_late(origin_of(source), job_.now_ms() + (3 * overdue_limit_ms(job_.nodes())));
+  const bool is_late =
+      most_are_done && !job_.disturbed &&
+      took_ms > std::lround(1.5 * usual_ms_per_weight() * sort.weight) + heartbeat_ms(job_.nodes());
+  job_.picker.note_late(origin_of(source),
+                        job_.now_ms() + (is_late ? 3 * overdue_limit_ms(job_.nodes()) : 0));
   ms_per_weight_.insert(std::ranges::upper_bound(ms_per_weight_, static_cast<double>(took_ms) / sort.weight),
                         static_cast<double>(took_ms) / sort.weight);
 }
@@ -409,6 +455,7 @@ void Sourcing::look(bool wanted) {
   }
   job_.disturbed |= source_set_.has_value();
   source_set_.reset();
+  ready_.reset();
 
   Cover newest = cover(true);
   Cover best = newest.splits == splits_.count() ? newest : cover(false);
@@ -422,21 +469,20 @@ void Sourcing::look(bool wanted) {
   can_replace_ = true;
   for (uint64_t split = 0; split < splits_.count() && !splits_.shared(); ++split)
     can_replace_ &= newest.covered[split] || other_holder(split, kNoNode).has_value();
-  if (members_.empty() && (newest.splits > 0 || job_.plan)) {
-    // A leader that has taken over must price the job by the sources that it has seen, or else by the plan.
-    SourceSet seen = line_up(newest.sources);
-    if (newest.splits > 0)
-      seen.front_coded_bytes = seen.front_coded_bytes / newest.splits * splits_.count();
-    else if (job_.plan)
-      seen.front_coded_bytes =
-          job_.extends_base() ? job_.plan->changed_bytes() : job_.plan->front_coded_bytes();
-    job_.budget.set_sources(seen, job_.shape(), {});
-  }
   if (wanted && job_.awaits_removals()) {
     job_.blocked = job_.describe_absent_removals();
   } else if (wanted && job_.awaited.empty()) {
     mark_overdue();
     assign(newest.covered);
+  }
+  if (newest.splits == 0 && !job_.plan) return;
+  if (job_.follows_sources()) ready_ = line_up_partly(newest);
+  // A leader that has taken over must price the job by the sources that it has seen, or else by the plan.
+  if (members_.empty() && !(ready_ && job_.plan))
+    job_.budget.set_sources(ready_ ? *ready_ : line_up_partly(newest), job_.shape(), {});
+  for (const auto& [source, sort] : sorts_) {
+    if (members_.empty() && mostly_read_ms_ && !job_.disturbed)
+      job_.picker.note_late(origin_of(source), job_.now_ms() + (2 * survey_ms(job_.nodes())));
   }
 }
 

@@ -25,6 +25,10 @@ class Sourcing {
   const std::set<NodeId>& retired() const { return retired_; }
 
   const std::optional<SourceSet>& source_set() const { return source_set_; }
+  // That, or else the sources that are ready, in a job whose attempts follow them. It may be null.
+  const SourceSet* ready() const { return source_set_ ? &*source_set_ : ready_ ? &*ready_ : nullptr; }
+  // Whether so much has been read, and the rest is so late, that the plan should not wait for it.
+  bool is_mostly_read() const;
   const Ids& members() const { return members_; }
   // How many splits the node has sorted, if all of them could be sorted elsewhere.
   std::optional<size_t> splits_to_replace(NodeId node) const;
@@ -60,6 +64,7 @@ class Sourcing {
   std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
   Cover cover(bool newest_first) const;
   SourceSet line_up(Ids sources) const;
+  SourceSet line_up_partly(const Cover& cover);
   void adopt(Ids sources);
   bool join_sources(const Ids& sources);
   std::vector<NodeId> deal(std::vector<NodeId> readers, size_t splits) const;
@@ -79,6 +84,8 @@ class Sourcing {
   Splits splits_;
   Ids members_;  // of the source set, with the empty sources
   std::optional<SourceSet> source_set_;
+  std::optional<SourceSet> ready_;
+  std::optional<int64_t> mostly_read_ms_;  // since when it has been
   size_t splits_sorted_ = 0;
   bool can_replace_ = true;
   size_t most_stand_ins_ = SIZE_MAX;
@@ -90,6 +97,7 @@ class Sourcing {
   std::map<uint64_t, unsigned> failures_;  // by split
   std::vector<double> ms_per_weight_;      // of finished sorts, ascending
   uint64_t generation_ = 0;
+  int64_t began_ms_ = job_.now_ms();  // the first sorts
   // For naming chunks of blank lines. Such keys need little else of the nodes' allowances.
   uint64_t free_names_bytes_ = job_.record.nodes() * PlanBudget::kAllowanceBytes / 2;
   uint64_t first_joined_source_ = 0;  // sources are joined once at most

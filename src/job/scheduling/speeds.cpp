@@ -15,6 +15,8 @@ constexpr double kDoublingMs = 120'000;
 // The best rate of a job's start may not be possible later, when the cores have more to do.
 constexpr double kUsualFadingMs = 60'000;
 
+// One bad period may be a pause.
+constexpr unsigned kPeriodsToBeBehind = 2;
 // Any node keeps up with commands alone.
 constexpr double kLeastTellingBytesPerMs = 32;
 
@@ -38,9 +40,9 @@ void Speeds::hear(NodeId node, const pb::Heartbeat& heartbeat, int64_t now_ms) {
     gauge.judged = gauge.latest;
 }
 
-void Speeds::judge(int64_t now_ms) {
+std::vector<NodeId> Speeds::judge(int64_t now_ms) {
   const int64_t passed_ms = now_ms - judged_ms_;
-  if (passed_ms < period_ms(world_.nodes.size())) return;
+  if (passed_ms < period_ms(world_.nodes.size())) return {};
   judged_ms_ = now_ms;
   gauges_.resize(world_.nodes.size());
   std::vector<NodeId> heard;
@@ -76,15 +78,16 @@ void Speeds::judge(int64_t now_ms) {
     judge_node(node, 2 * votes >= count && gauges_[node].votes >= least_votes, passed_ms);
   }
   for (Gauge& gauge : gauges_) gauge.votes /= 3;
+  std::erase_if(heard, [&](NodeId node) { return gauges_[node].periods_behind != kPeriodsToBeBehind; });
+  return heard;
 }
 
-// One bad period may be a pause, so it takes two.
 void Speeds::judge_node(NodeId node, bool is_behind, int64_t passed_ms) {
   NodeView& view = world_.nodes[node];
   Gauge& gauge = gauges_[node];
   const double share = usual_bytes_per_ms_ > 0 ? view.bytes_per_ms / usual_bytes_per_ms_ : 0;
   gauge.periods_behind = is_behind ? gauge.periods_behind + 1 : 0;
-  view.is_behind = gauge.periods_behind >= 2;
+  view.is_behind = gauge.periods_behind >= kPeriodsToBeBehind;
   const double last_share = std::exchange(gauge.last_share, share);
   gauge.estimate =
       view.is_behind

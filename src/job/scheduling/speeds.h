@@ -16,8 +16,8 @@ class Speeds {
   explicit Speeds(World& world) : world_(world) {}
 
   void hear(NodeId node, const pb::Heartbeat& heartbeat, int64_t now_ms);
-  // Call often. It does its work once a period.
-  void judge(int64_t now_ms);
+  // Call often. It does its work once a period, and returns the nodes that have fallen behind.
+  std::vector<NodeId> judge(int64_t now_ms);
 
  private:
   struct Reading {

@@ -57,6 +57,7 @@ void JobRun::go_on() {
     note_inputs();
     planner_.begin(*source_set);
   }
+  if (const SourceSet* most = machine_.early_sources()) planner_.begin(*most);
   if (job_.failure.empty() && planner_.advance()) machine_.advance();
   doubts_.advance();
   record_crashes();

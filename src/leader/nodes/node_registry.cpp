@@ -150,7 +150,10 @@ void NodeRegistry::name_long_absent() {
 
 void NodeRegistry::tick(int64_t now_ms) {
   liveness_.judge(now_ms, [this](NodeId node) { return world_.up(node) || inventories_.asking(node); });
-  speeds_.judge(now_ms);
+  for (const NodeId node : speeds_.judge(now_ms)) {
+    env_.log("node_behind", "owners wait for the keys of {}, which sends at {:.0f}% of the usual speed",
+             world_.nodes[node].name, 100 * world_.nodes[node].speed);
+  }
   call_roll();
   const int64_t listened_ms = liveness_.listened_ms();
   // Those that the last leader had given up get only the time of one roll call.
@@ -245,7 +248,8 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
   const bool checks_segments =
       order.has_check_files() && order.check_files().names(0).kind() == pb::KIND_SEGMENT;
   // Only the first round of an audit needs the inventory, for attempts that ended unheard.
-  const bool changes_nothing = order.has_cancel() || order.audit().counts() || checks_segments;
+  const bool changes_nothing =
+      order.has_cancel() || order.has_set_sources() || order.audit().counts() || checks_segments;
   const uint64_t serial = calls_.next_serial();
   // These pull from origins without waiting for them, or send to a node that an earlier leader chose.
   const bool needs_any = order.run_range().race() || order.has_rebuild() || order.has_await_range();

@@ -16,7 +16,8 @@ Planner::Planner(RunningJob& job) : job_(job) {
   if (!job.plan) return;
   job.context.memory.reserve(job.record.id(), job.context.memory.job_bytes(job.plan->weights_size()));
   // The nodes may still have the last leader's text model, and then none need be trained and sent anew.
-  job.plan_epoch = job.context.host.held_plan_epoch(job.record.id());
+  const uint64_t held = job.context.host.held_plan_epoch(job.record.id());
+  job.plan_epoch = held >= job.plan->least_epoch() ? held : 0;
 }
 
 ClusterShape Planner::shape() const {
@@ -85,6 +86,7 @@ void Planner::watch_training() {
 }
 
 void Planner::begin(const SourceSet& source_set) {
+  if (check_) return check_->begin(source_set);
   if (draft_) return;
   Draft& draft = draft_.emplace(source_set, job_.may_use_base());
   job_.report.set_sorted_ms(job_.age_ms());
@@ -154,6 +156,10 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
 }
 
 bool Planner::advance() {
+  if (check_ && check_->advance()) {
+    check_.reset();
+    return true;
+  }
   watch_training();
   if (!draft_) guess();
   if (!draft_ || draft_->sampling || (draft_->probe && !draft_->probe->done())) return false;
@@ -177,9 +183,12 @@ bool Planner::advance() {
   job_.budget.charge(planning_bytes(draft.source_set, shape(), draft.sizing, *job_.plan));
   if (job_.plan->joins_base() && job_.base)
     job_.budget.charge(joined_names_bytes(*job_.base, *job_.plan, job_.record.nodes()));
+  job_.plan_epoch = first_plan_epoch(job_.epoch);
+  job_.context.host.share_plan(job_.record.id(), job_.plan_epoch, shared.SerializeAsString());
+  if (!draft.source_set.is_complete())
+    check_.emplace(job_, draft.sizing.sampling, draft.sample.total_count(), draft.source_set.missing,
+                   std::move(shared));
   draft_.reset();
-  job_.plan_epoch = job_.epoch;
-  job_.context.host.share_plan(job_.record.id(), job_.epoch, shared.SerializeAsString());
   job_.report.set_planned_ms(job_.age_ms());
   return true;
 }

@@ -5,6 +5,7 @@
 #include "leader/planning/base_probe.h"
 #include "leader/planning/base_proof.h"
 #include "leader/planning/few_keys.h"
+#include "leader/planning/plan_check.h"
 
 namespace prefixsort {
 
@@ -19,9 +20,9 @@ class Planner {
  public:
   explicit Planner(RunningJob& job);
 
-  // Does nothing if it has begun already.
+  // Does nothing if it has begun already. A plan of an incomplete set is checked by the complete one.
   void begin(const SourceSet& source_set);
-  // Returns true if it has just shared the plan. Throws if the leader has no memory for it.
+  // Returns true if it has just shared the plan, or checked it. Throws if the leader has no memory for it.
   bool advance();
   bool waits_for_memory() const { return draft_ && draft_->plan && (!training_ || training_->models); }
 
@@ -62,6 +63,7 @@ class Planner {
   RunningJob& job_;
   std::optional<Draft> draft_;
   std::optional<Training> training_;
+  std::optional<PlanCheck> check_;
   unsigned failed_samples_ = 0;
   unsigned failed_trainings_ = 0;
 };

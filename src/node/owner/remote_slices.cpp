@@ -414,11 +414,16 @@ void RemoteSlices::watch(int64_t now_ms) {
     // Other jobs and repairs must not wait for all of the patience, even on a node with no memory to spare.
     let_others_pass();
   }
-  if (!is_overdue || turns_.empty()) return;
   // Several origins may be slow, and the leader counts how often each is named.
-  const uint64_t source =
-      std::next(turns_.begin(), static_cast<ptrdiff_t>(random_id() % turns_.size()))->first;
-  if (!slices_.at(source).fragile) node_.waiting_on = origin_of(source);
+  const bool waits_for_late =
+      2 * turns_.size() <= source_set_.size() && 8 * prompt_turns <= source_set_.size();
+  Ids overdue;
+  for (const auto& [source, turn] : turns_) {
+    if (!slices_.at(source).fragile &&
+        (is_overdue || (waits_for_late && node_.puller.is_late(origin_of(source)))))
+      overdue.push_back(source);
+  }
+  if (!overdue.empty()) node_.waiting_on = origin_of(overdue[random_id() % overdue.size()]);
 }
 
 void RemoteSlices::let_others_pass() {

@@ -1,4 +1,4 @@
-// Work that may prove needless: races, and doing without a straggler.
+// Races: work that may prove needless.
 
 #include <algorithm>
 #include <cmath>
@@ -57,49 +57,6 @@ void Scheduler::race(const SourceSet& source_set) {
     ++range.races;
     ++races_;
     if (!range.updates || load_[*racer] >= update_slots(source_set)) racers.erase(racer);
-  }
-}
-
-void Scheduler::stop_waiting_for(NodeId origin) {
-  std::set<NodeId> owners;
-  for (Work& work : work_) {
-    if (!work.is_attempt || !job_.world.up(work.node)) continue;
-    // A straggler's own ranges may no longer need its keys.
-    if (work.node == origin && !may_own(origin)) call_off(work);
-    if (!job_.world.up(origin) && !plan_.uses_base()) stopped_.try_emplace(work.range, work.node);
-    owners.insert(work.node);
-  }
-  for (const NodeId owner : owners)
-    job_.commands.emplace_back(owner).request.mutable_cancel()->add_needing(origin);
-}
-
-void Scheduler::hand_back(const SourceSet& source_set) {
-  std::erase_if(stopped_, [&](const auto& stopped) {
-    const auto [number, owner] = stopped;
-    const Range& range = ranges_[number];
-    if (!pending_.contains(range.turn)) return range.is_safe;
-    if (may_own(owner) && job_.picker.rested(owner) && start_attempt(number, owner, source_set))
-      pending_.erase(range.turn);
-    return true;
-  });
-}
-
-Ids Scheduler::lost_ranges(const std::set<NodeId>& doubted) const {
-  World world = job_.world;
-  for (const NodeId node : doubted) world.nodes[node].up = false;
-  SafetyJudge judge(world, job_.files);
-  Ids lost;
-  for (const auto& [range, attempts] : job_.files.attempts_of_range) {
-    const auto is_lost = [&](uint64_t attempt) { return judge.assess(attempt).safety == Safety::kLost; };
-    if (!attempts.empty() && std::ranges::all_of(attempts, is_lost)) lost.push_back(range);
-  }
-  return lost;
-}
-
-void Scheduler::stop_attempts() {
-  for (Work& work : work_) {
-    job_.picker.note_cut(work.node, job_.world.nodes[work.node].cut_from);
-    call_off(work);
   }
 }
 
