@@ -60,6 +60,18 @@ void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, 
 void OriginSlice::open(const SlicePlace& place, const Bounds& bounds, size_t block_packet_bytes) {
   block_packet_bytes_ = block_packet_bytes;
   open_stored({place, packing_.model, bounds.from, scratch_});
+  if (stored_) place_ = place;
+  drop_blocks();
+}
+
+// Owners keep heads for many ranges ahead, so a session must not hold the tails meanwhile.
+void OriginSlice::drop_blocks() {
+  if (place_) stored_->blocks.clear();
+}
+
+const StoredSlice& OriginSlice::stored() {
+  if (place_) stored_ = StoredSlice(*place_, packing_.model, std::move(stored_->lower_bound), scratch_);
+  return *stored_;
 }
 
 void OriginSlice::open_stored(StoredSlice slice) {
@@ -178,6 +190,7 @@ void OriginSlice::extend_heads() {
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply();
   stored_ ? extend_stored_heads(asks_left, out) : extend_unsent_heads(asks_left, out);
+  drop_blocks();
   asks_.clear();
   out.finish();
   spent_bytes_ += out.cost_bytes();
@@ -220,7 +233,7 @@ void OriginSlice::extend_stored_heads(uint64_t asks_left, PacketWriter& out) {
     }
     return false;
   };
-  StoredSliceCursor heads(*stored_, BlockIterator::Gives::kHeads);
+  StoredSliceCursor heads(stored(), BlockIterator::Gives::kHeads);
   bool more = heads.next();
   uint64_t index = 0;
   std::string key;
@@ -257,7 +270,7 @@ void OriginSlice::extend_stored_heads(uint64_t asks_left, PacketWriter& out) {
 void OriginSlice::send_tails() {
   PacketWriter out = start_reply();
   if (stored_) {
-    for (SpillBuffer::Reader blocks(stored_->blocks); const auto block = next_block(blocks);) {
+    for (SpillBuffer::Reader blocks(stored().blocks); const auto block = next_block(blocks);) {
       if (const std::string_view tails = tails_of_block(*block); !tails.empty()) out.add_block(tails);
     }
   }
@@ -269,6 +282,7 @@ void OriginSlice::send_tails() {
   out.finish();
   unsent_.clear();
   stored_.reset();
+  place_.reset();
   last_step_ = true;
 }
 

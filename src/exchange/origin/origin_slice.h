@@ -50,6 +50,8 @@ class OriginSlice {
   bool finished() const { return last_step_ && !reply_reader_; }
 
  private:
+  const StoredSlice& stored();
+  void drop_blocks();
   void open_stored(StoredSlice slice);
   void open_heads(auto new_cursor, std::string_view from, bool long_heads);
   bool try_whole_keys(SliceCursor cursor, std::string_view before, bool is_paid, const Preface& preface = {});
@@ -73,6 +75,7 @@ class OriginSlice {
   std::optional<SpillBuffer::Reader> reply_reader_;
   std::optional<FingerprintedSlice> fingerprinted_;
   std::optional<StoredSlice> stored_;  // whose blocks have gone without their tails
+  std::optional<SlicePlace> place_;    // from which those can be read again
   SpillBuffer grown_{scratch_};  // for each of its heads that has been tied: index, bytes sent, bytes proven
   SliceBudget slice_budget_;
   uint64_t spent_bytes_ = 0;

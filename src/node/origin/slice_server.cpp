@@ -110,6 +110,7 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
                                ? place_in(table_for(session.job, request), loaded->plan, request.range())
                                : std::nullopt) {
       node_.store.info(file);  // throws if it has been set aside
+      session.file = file;
       return slice.open(*place, bounds, node_.limits.longest_packet_bytes_for(packing));
     }
     session.runs = runs_of(file);
@@ -154,7 +155,9 @@ pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& 
   if (!local && (request.step() == pb::SliceRequest::MORE || request.step() == pb::SliceRequest::TAILS))
     session.slice->set_codec(choose_codec(session.slice->packing()));
   session.packet.clear();
-  pb::SliceReply reply = session.slice->answer(request);
+  pb::SliceReply reply;
+  const auto step = [&] { reply = session.slice->answer(request); };
+  session.file ? node_.store.check_on_failure(*session.file, step) : step();
   reply.MergeFrom(opening);
   // A slice that fits one reply can be made anew, which saves its owner the call to close it.
   const bool cut = request.most_bytes() != 0 && reply.packet().size() > request.most_bytes();

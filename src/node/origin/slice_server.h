@@ -41,6 +41,7 @@ class SliceServer {
     std::atomic<int64_t> used_ms = steady_ms();
     std::mutex mutex;
     std::shared_ptr<const SourceRuns> runs;  // which the slice may read again
+    std::optional<pb::FileName> file;        // likewise, if it was found by its table
     std::optional<OriginSlice> slice;
     uint32_t turns = 0;
     pb::SliceReply reply;  // the latest, without its packet
