@@ -143,6 +143,21 @@ void PacketWriter::finish() {
   packets_.seal();
 }
 
+void add_cut_at_blocks(std::string_view packet, size_t most_bytes, SpillBuffer& packets) {
+  if (packet.size() + kMaxVarintBytes <= most_bytes || !packet.starts_with(kBlocksHeader))
+    return packets.add_text(packet);
+  for (std::string_view rest = packet.substr(1); !rest.empty();) {
+    size_t bytes = 0;
+    for (ByteReader blocks(rest); !blocks.done(); bytes = rest.size() - blocks.rest().size()) {
+      blocks.sized();
+      if (bytes > 0 && kMaxVarintBytes + 1 + rest.size() - blocks.rest().size() > most_bytes) break;
+    }
+    char* const out = packets.add_blank(1 + bytes);
+    out[0] = kBlocksHeader;
+    rest.remove_prefix(rest.copy(out + 1, bytes));
+  }
+}
+
 std::string_view PacketReader::join_pieces(std::string& joined) {
   const std::string_view first = packets_.fields().sized();
   ByteReader fields(first);

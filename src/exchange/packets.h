@@ -138,6 +138,11 @@ class PacketReader {
   size_t records_ = 0;
 };
 
+// Whether this reply, which is no later piece, is the first piece of a packet.
+inline bool starts_pieces(std::string_view reply) { return reply.starts_with('\0'); }
+// Adds a packet. One of blocks becomes several, which as far as possible fit records of `most_bytes`.
+void add_cut_at_blocks(std::string_view packet, size_t most_bytes, SpillBuffer& packets);
+
 constexpr size_t kMaxPacketBytes = 512 << 10;  // before packing, and before a last long key
 
 // The most of one packet that a reply carries.

@@ -68,7 +68,7 @@ class TestChannel : public SliceChannel {
     std::iota(ids.begin(), ids.end(), 0);
     kept.set_sources(ids);
     for (const size_t position : ids) kept.ask(*this, position);
-    while (!kept.is_complete()) kept.add(next(), random_() % 2 == 0);
+    while (!kept.is_complete()) kept.add(next());
   }
 
   bool all_finished() const {

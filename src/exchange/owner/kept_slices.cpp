@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "exchange/packets.h"
+
 namespace prefixsort {
 
 KeptSlices::KeptSlices(SpillBudget& budget)
@@ -33,7 +35,7 @@ void KeptSlices::ask(SliceChannel& channel, size_t position) {
   channel.start(position, std::move(request), Counter::kSort);
 }
 
-void KeptSlices::add(const SliceChannel::Answer& answer, bool far_ahead) {
+void KeptSlices::add(const SliceChannel::Answer& answer) {
   Slice& slice = at(answer.position);
   invariant(!slice.complete, "no packet follows a reply's last");
   if (answer.voids_earlier) {
@@ -42,10 +44,12 @@ void KeptSlices::add(const SliceChannel::Answer& answer, bool far_ahead) {
   }
   const SpillBudget& budget = in_memory_.budget();
   // An eighth of the budget is for serving.
-  if (far_ahead && slice.bytes == 0 && budget.free_bytes < 4 * budget.serving_bytes)
-    slice.packets = SpillBuffer(on_disk_);
+  if (slice.bytes == 0 && budget.free_bytes < 4 * budget.serving_bytes) slice.packets = SpillBuffer(on_disk_);
   const std::string& packet = answer.reply.packet();
-  if (!packet.empty()) slice.packets.add_text(packet);
+  slice.has_pieces = slice.has_pieces || starts_pieces(packet);
+  // A merge holds one record of each slice.
+  if (!packet.empty())
+    add_cut_at_blocks(packet, slice.has_pieces ? SIZE_MAX : budget.chunk_bytes, slice.packets);
   slice.packets.seal();
   slice.bytes += packet.size();
   bytes_ += packet.size();

@@ -17,6 +17,7 @@ class KeptSlices {
     uint64_t bytes = 0;
     bool whole = false;
     bool complete = false;
+    bool has_pieces = false;  // of a packet that is too long for one reply
   };
 
   explicit KeptSlices(SpillBudget& budget);
@@ -27,8 +28,8 @@ class KeptSlices {
   const Ids& sources() const { return sources_; }
   // Does nothing if the slice has been asked for.
   void ask(SliceChannel& channel, size_t position);
-  // A range that is `far_ahead` of the merges leaves half of the budget's memory to those before it.
-  void add(const SliceChannel::Answer& answer, bool far_ahead = false);
+  // It goes to disk once half of the budget is in use, since merges need the rest.
+  void add(const SliceChannel::Answer& answer);
   // Drops the slices that need their sessions, so that another attempt can go on from the rest.
   void keep_only_whole();
 

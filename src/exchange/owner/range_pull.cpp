@@ -11,6 +11,7 @@ RangePull::RangePull(SliceChannel& channel, KeptSlices& kept, SpillBudget& budge
                      std::function<MemoryLoan()> borrow)
     : channel_(channel),
       kept_(kept),
+      budget_(budget),
       scratch_(budget, Scratch::Habit::kFrugal),
       borrow_(std::move(borrow)),
       packing_(std::move(packing)),
@@ -58,14 +59,22 @@ void RangePull::settle_order(const Bounds& bounds) {
   }
 }
 
+// Unpacked slices would take far more of the same budget.
+bool RangePull::reserve(uint64_t bytes) {
+  const auto wanted_bytes = static_cast<int64_t>(bytes);
+  std::shared_ptr<void> token(nullptr, [this, wanted_bytes](void*) { budget_.free_bytes += wanted_bytes; });
+  const int64_t left_bytes = budget_.free_bytes -= wanted_bytes;
+  if (bytes > 0 && left_bytes < budget_.serving_bytes) return false;
+  reserved_ = std::move(token);
+  return true;
+}
+
 // Whether the slices can stay packed, each but for one block. If memory is short either way, it borrows some.
 bool RangePull::can_merge_blocks() {
   constexpr uint64_t kMostTextBytes = 128 << 10;  // only a long key makes a block longer
   bool are_blocks = !packing_.has_tail_code();
-  uint64_t packed_bytes = 0;
   uint64_t needed_bytes = 0;
   for (const SpillBuffer& reply : replies_) {
-    for (SpillBuffer::Reader packets(reply); packets.more();) packed_bytes += packets.fields().sized().size();
     PacketReader blocks(reply, nullptr);
     are_blocks = are_blocks && (reply.empty() || blocks.has_blocks());
     uint64_t text_bytes = 0;
@@ -74,9 +83,9 @@ bool RangePull::can_merge_blocks() {
     are_blocks = are_blocks && text_bytes <= kMostTextBytes;
     needed_bytes += (2 * text_bytes) + reply.oversized_bytes();
   }
-  if (are_blocks && needed_bytes <= scratch_.budget().merge_bytes) return true;
+  if (are_blocks && reserve(needed_bytes - std::min(needed_bytes, budget_.merge_bytes))) return true;
   // Keys unpack to about four times their size, and other ranges go on arriving meanwhile.
-  if (!borrow_ || std::cmp_less_equal(8 * packed_bytes, scratch_.budget().free_bytes.load())) return false;
+  if (!borrow_ || std::cmp_less_equal(8 * kept_.bytes(), budget_.free_bytes.load())) return false;
   const MemoryLoan loan = borrow_();
   scratch_.add_loan(loan);
   return are_blocks && needed_bytes <= loan.bytes;

@@ -29,11 +29,14 @@ class RangePull {
   void merge(SegmentWriter& out);
 
  private:
+  bool reserve(uint64_t bytes);
   bool can_merge_blocks();
   void merge_open_heads();
 
   SliceChannel& channel_;
   KeptSlices& kept_;
+  SpillBudget& budget_;
+  std::shared_ptr<void> reserved_;  // of that, for the merge
   Scratch scratch_;
   std::function<MemoryLoan()> borrow_;
   Packing packing_;

@@ -76,7 +76,6 @@ void Gatherer::run(const std::shared_ptr<Job>& job) {
     inbox.has_news = false;
     attempts.splice(attempts.end(), inbox.added);
     const std::shared_ptr<const pb::SetSources> sources = inbox.sources;
-    size_t place = inbox.merging;
     // A node whose merges fall far behind should get no more ranges.
     size_t idle = std::min<size_t>(inbox.merging_whole, node_.limits.ranges_at_once);
     goes_on = !attempts.empty() || inbox.merging > 0;
@@ -88,7 +87,7 @@ void Gatherer::run(const std::shared_ptr<Job>& job) {
       try {
         attempt->task->check();
         if (!attempt->channel) begin(*attempt, *job);
-        if (gather(*attempt, sources.get(), place++ >= node_.limits.ranges_at_once)) {
+        if (gather(*attempt, sources.get())) {
           hand_over(attempt, job);
           return true;
         }
@@ -148,9 +147,9 @@ void Gatherer::begin(RangeAttempt& attempt, Job& job) {
 }
 
 // Returns true once the attempt has all slices of a complete set of sources.
-bool Gatherer::gather(RangeAttempt& attempt, const pb::SetSources* latest, bool far_ahead) {
+bool Gatherer::gather(RangeAttempt& attempt, const pb::SetSources* latest) {
   KeptSlices& kept = *attempt.kept;
-  for (const SliceChannel::Answer& answer : attempt.channel->take_answers()) kept.add(answer, far_ahead);
+  for (const SliceChannel::Answer& answer : attempt.channel->take_answers()) kept.add(answer);
   if (kept.is_complete() && !attempt.command.awaits_sources()) return true;
   if (applies_to(latest, attempt)) follow(node_, *latest, attempt);
   // A call to this node takes no room in the window, so it would drive the sort far ahead of the link.

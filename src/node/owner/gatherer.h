@@ -38,7 +38,7 @@ class Gatherer {
   static void wake(Job& job);
   void run(const std::shared_ptr<Job>& job);
   void begin(RangeAttempt& attempt, Job& job);
-  bool gather(RangeAttempt& attempt, const pb::SetSources* latest, bool far_ahead);
+  bool gather(RangeAttempt& attempt, const pb::SetSources* latest);
   void hand_over(const std::shared_ptr<RangeAttempt>& attempt, const std::shared_ptr<Job>& job);
   bool has_disk_room(uint64_t kept_bytes) const;
 
