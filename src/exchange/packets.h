@@ -151,7 +151,7 @@ constexpr size_t longest_piece_bytes(size_t packet_bytes) {
 }
 
 // An owner on a thin link may take a packet in pieces of this size, at no further charge.
-constexpr size_t kLeastPieceBytes = 32 << 10;
+constexpr size_t kLeastPieceBytes = 8 << 10;
 
 // No less than what a request and its reply cost on the socket, if they carry this many bytes.
 constexpr uint64_t call_cost_bytes(uint64_t payload_bytes) {

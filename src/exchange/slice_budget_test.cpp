@@ -13,7 +13,7 @@ constexpr uint64_t kShortPrefixDebtBytes = 2;
 // What one key costs beyond twice its distinguishing prefix, less the planner's eighth, when the budget has
 // nothing to spare. Whatever the budget had, other keys may have spent, so it is charged as well.
 double worst_debt_bytes(size_t proven, size_t lcp, size_t sent_ahead) {
-  constexpr double kPacketOverhead = 1.009;  // a call for each 16 KiB, and TLS records
+  constexpr double kPacketOverhead = 1.015;  // a call for each 8 KiB, and TLS records
   constexpr uint64_t kOverdrawn = UINT32_MAX;
   const std::string key(1 << 14, 'k');
   const double kept_share = lcp >= 2 ? 15.0 / 8 : 2;

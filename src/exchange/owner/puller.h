@@ -100,8 +100,7 @@ class Puller {
   void pump();
   bool has_room() const;
   bool is_late(NodeId origin) const { return origin < origins_.size() && origins_[origin].late_calls > 0; }
-  // As WindowSize's. But among many nodes calls are dearer than gaps, and their credit is larger.
-  size_t smooth_bytes() const { return std::max(window_.smooth_bytes(), credit_bytes_); }
+  size_t smooth_bytes() const { return window_.smooth_bytes(credit_bytes_); }
   static bool is_held(const Pull& pull, int64_t now_ms) { return now_ms < pull.held_until_ms_; }
 
  private:

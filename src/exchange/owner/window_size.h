@@ -18,8 +18,8 @@ class WindowSize {
   // The most to ask for in one call. On a thin link that is less than a packet.
   size_t piece_bytes() const;
   // Replies of this size keep a link full with a short queue. Larger ones collide, and leave gaps, but only
-  // on links that are busy.
-  size_t smooth_bytes() const;
+  // on links that are busy. Among many nodes calls are dearer than gaps, so more bytes are `worthwhile`.
+  size_t smooth_bytes(size_t worthwhile_bytes = 0) const;
   // A call that has been open for this long waits at its origin, and is no burden to the link.
   int64_t lapse_ms() const;
   // Whether replies queue for links, by how slowly each crosses the network. At first they do not.
@@ -45,6 +45,8 @@ class WindowSize {
     double value = 0;
     int samples = 0;
   };
+
+  double travel_ms() const;  // that a call spends in the links' queues
 
   int64_t round_trip_ms_ = 0;        // the shortest seen
   double peak_bytes_per_ms_ = 2500;  // of late; at first 20 Mbit/s

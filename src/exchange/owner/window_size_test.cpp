@@ -9,11 +9,10 @@ constexpr size_t kReplyBytes = 24'000;
 
 // After a while of replies that come every `gap_ms`.
 WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms,
-                         size_t reply_bytes = kReplyBytes) {
-  constexpr int64_t kQueuedMs = 20;
+                         size_t reply_bytes = kReplyBytes, int64_t queued_ms = 20) {
   WindowSize size;
   for (int64_t now_ms = 1000; now_ms < 20'000; now_ms += gap_ms) {
-    size.note_call({reply_bytes, round_trip_ms + kQueuedMs + held_ms, held_ms, round_trip_ms}, now_ms);
+    size.note_call({reply_bytes, round_trip_ms + queued_ms + held_ms, held_ms, round_trip_ms}, now_ms);
     size.note_reply(0, reply_bytes);
   }
   return size;
@@ -21,7 +20,8 @@ WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms,
 
 TEST(WindowSize, AThinLinkGetsAShortWindow) {
   EXPECT_NEAR(after_replies(1, 0, 0, 12'000).bytes(), 300 << 10, 1000);
-  EXPECT_NEAR(after_replies(20, 0, 0).bytes(), 4 * kReplyBytes, 1000);
+  EXPECT_NEAR(after_replies(20, 0, 0).bytes(), 6.5 * kReplyBytes, 1000);
+  EXPECT_NEAR(after_replies(200, 0, 0).bytes(), 64 << 10, 1000);
 }
 
 TEST(WindowSize, RepliesThatWouldQueueForSecondsComeInPiecesAndDoNotLapse) {
@@ -61,6 +61,15 @@ TEST(WindowSize, RepliesAreCutSmallOnlyForBusyOrUnknownLinks) {
   EXPECT_EQ(WindowSize().smooth_bytes(), 32U << 10);
   EXPECT_EQ(after_replies(20, 0, 0).smooth_bytes(), 32U << 10);
   EXPECT_GT(after_replies(20, 0, 0, 10 * kReplyBytes).smooth_bytes(), 10 * kReplyBytes);
+}
+
+TEST(WindowSize, AThinLinkWithAQueueGetsManySmallPieces) {
+  for (const size_t worthwhile_bytes : {0, 32 << 10}) {
+    const WindowSize thin = after_replies(7, 0, 0, 8000, 130);
+    EXPECT_EQ(thin.smooth_bytes(worthwhile_bytes), 8U << 10);
+    EXPECT_GE(thin.bytes() / (8 << 10), 16);
+  }
+  EXPECT_EQ(after_replies(10, 0, 0, 120'000, 80).smooth_bytes(128 << 10), 128U << 10);
 }
 
 TEST(WindowSize, EachKindOfCallHasItsOwnSize) {
