@@ -140,6 +140,18 @@ bool Puller::start_next(int64_t now_ms) {
   return false;
 }
 
+// An owner that left each origin after so many bytes would leave the quick ones soonest, and their links
+// would often idle. So it stays with those, even if that takes it to a later range.
+void Puller::ask_again(NodeId origin, int64_t now_ms) {
+  if (!has_room() || origins_[origin].prompt_calls > 0) return;
+  for (Pull* pull : pulls_) {
+    const auto next = pull->queue_.lower_bound({place_of(origin), 0});
+    if (next != pull->queue_.end() && next->first.first == place_of(origin) && pull->has_room() &&
+        !is_held(*pull, now_ms) && start(*pull, next->first.second, origin, now_ms))
+      return;
+  }
+}
+
 bool Puller::start(Pull& first, uint64_t source, NodeId origin, int64_t now_ms) {
   Origin& state = origins_[origin];
   const bool local = origin == self_;
@@ -229,6 +241,7 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
   }
   origin.failures = failed ? origin.failures + 1 : 0;
   origin.due_ms = origin.failures > 1 ? now_ms + jittered(int64_t{25} << std::min(origin.failures, 6U)) : 0;
+  if (timed && !failed && window_.is_quick(now_ms - call->started_ms)) ask_again(call->origin, now_ms);
   calls_.erase(call);
   pump();
 }

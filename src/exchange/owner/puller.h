@@ -141,6 +141,7 @@ class Puller {
   void renew_holds();
   void mark_late(int64_t now_ms);
   void free_room(Call& call);
+  void ask_again(NodeId origin, int64_t now_ms);
   bool start_next(int64_t now_ms);
   bool start(Pull& first, uint64_t source, NodeId origin, int64_t now_ms);
   void finish(Calls::iterator call, const Reply& reply);

@@ -61,6 +61,11 @@ double WindowSize::travel_ms() const {
   return took_ms_.value - held_ms_.value - static_cast<double>(round_trip_ms_);
 }
 
+bool WindowSize::is_quick(int64_t took_ms) const {
+  constexpr double kShare = 0.8;
+  return links_are_busy() && static_cast<double>(took_ms) < kShare * took_ms_.value;
+}
+
 bool WindowSize::links_are_busy() const {
   // A reply makes under 1 MB/s where the links are two thirds full, and over 5 MB/s where the cores are the
   // limit by far: see journal/link-or-cores.md.

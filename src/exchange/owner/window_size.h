@@ -24,6 +24,8 @@ class WindowSize {
   int64_t lapse_ms() const;
   // Whether replies queue for links, by how slowly each crosses the network. At first they do not.
   bool links_are_busy() const;
+  // Whether a call has met less of a queue than most.
+  bool is_quick(int64_t took_ms) const;
   // Requests of one kind get replies of about one size.
   double expected_bytes(int kind) const;
 
