@@ -185,6 +185,7 @@ void Connection::take_frames(std::string_view input) {
     if (whole || input.empty()) count_received(frame->call, frame_charge_, uncounted_bytes_ - input.size());
     if (!whole) continue;
     frame_charge_ = {};
+    is_control_ |= whole->is_control;
     on_frame(std::move(*whole));
   }
 }
@@ -200,6 +201,11 @@ void Connection::send(Frame frame) {
   if (closed_) return;
   ++context_.messages_sent;
   note_busy();
+  is_control_ |= frame.is_control;
+  // Look-ups share the main lane with keys.
+  const bool is_look_up = frame.charge.counter == Counter::kUpkeep && frame.body.size() <= kRecordBytes;
+  if ((is_control_ || is_look_up) && !std::exchange(is_urgent_, true))
+    throttle().hurry(socket_.native_handle());
   outbox_.add(std::move(frame));
   if (!handshake_) schedule_write();
 }
@@ -220,10 +226,14 @@ void Connection::write() {
   const size_t taken_bytes = offered.empty() ? 0 : write_once(offered);
   if (!small && taken_bytes > 0)
     throttle().note_written(socket_.native_handle(), taken_bytes, round_trip_ms_);
-  if (taken_bytes == bytes.size()) return outbox_.has_frames() ? schedule_write() : void();
+  if (taken_bytes == bytes.size()) {
+    is_urgent_ = is_urgent_ && (is_control_ || outbox_.has_small_frames());
+    return outbox_.has_frames() ? schedule_write() : void();
+  }
   write_scheduled_ = true;
   const auto resume = [self = shared_from_this()](auto...) { self->guarded(&Connection::write); };
-  taken_bytes < offered.size() ? socket_.async_wait(Socket::wait_write, resume) : throttle().wait(resume);
+  taken_bytes < offered.size() ? socket_.async_wait(Socket::wait_write, resume)
+                               : throttle().wait({socket_.native_handle(), is_urgent_, resume});
 }
 
 size_t Connection::write_once(std::string_view bytes) {

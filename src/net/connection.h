@@ -117,6 +117,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool was_refused_ = false;
   bool has_ended_secret_ = false;
   bool write_scheduled_ = false;
+  bool is_control_ = false;
+  bool is_urgent_ = false;  // some of its unsent bytes go before keys
   bool inside_frame_ = false;
   int64_t deadline_ms_ = 0;    // for the connect, the handshake, or more of the frame being read
   int64_t round_trip_ms_ = 0;  // of the connect

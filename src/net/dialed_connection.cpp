@@ -24,7 +24,10 @@ void DialedConnection::call(std::string request, CallOptions options, Network::C
   calls_[number] = {options.charge, std::move(done), options.relay.has_value(), steady_ms()};
   ++awaited_;
   if (options.timeout_ms > 0) start_timer(number, options);
-  Frame frame{.call = number, .charge = options.charge, .body = std::move(request)};
+  Frame frame{.call = number,
+              .charge = options.charge,
+              .body = std::move(request),
+              .is_control = options.lane != Lane::kMain};
   if (peer().node != context().options.self.node) return send(std::move(frame));
   serve_request(context(), peer(), std::move(frame), [weak = std::weak_ptr(self())](Frame reply) {
     if (const auto self = weak.lock()) self->on_frame(std::move(reply));

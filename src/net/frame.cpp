@@ -1,7 +1,7 @@
 // Frames, as of the version in the hello. All numbers are varints.
 //
-//   request:  body size | call | counter | job | body
-//   reply:    body size | call | fault         | body
+//   request:  body size | call | 2 x counter + is control | job | body
+//   reply:    body size | call | fault                          | body
 //
 // A frame starts a record (record_layer.h) and ends one, so it is plain on both ends who pays for every byte.
 
@@ -23,7 +23,8 @@ std::string header_of(const Frame& frame, Role writer) {
   std::string header;
   append_varint(header, frame.body.size());
   append_varint(header, frame.call);
-  append_varint(header, writer == Role::kDialer ? frame.charge.tag() : frame.fault);
+  append_varint(
+      header, writer == Role::kDialer ? (2 * frame.charge.tag()) + (frame.is_control ? 1 : 0) : frame.fault);
   if (writer == Role::kDialer) append_varint(header, frame.charge.job);
   return header;
 }
@@ -37,8 +38,9 @@ std::optional<Frame> FrameParser::feed(std::string_view text) {
     const uint64_t call = fields.varint();
     const uint64_t tag = fields.varint();
     if (tag > UINT8_MAX) fail(Fault::kCorrupt, "a message names the unknown counter or fault {}", tag);
-    frame_ = reader_ == Role::kListener ? Frame{call, Charge::of_tag(fields.varint(), tag)}
+    frame_ = reader_ == Role::kListener ? Frame{call, Charge::of_tag(fields.varint(), tag / 2)}
                                         : Frame{call, {}, static_cast<uint8_t>(tag)};
+    frame_->is_control = reader_ == Role::kListener && tag % 2 == 1;
     frame_->body.reserve(body_bytes_);
   }
   if (fields.rest().size() > missing_bytes()) fail(Fault::kCorrupt, "a record holds parts of two messages");

@@ -20,6 +20,7 @@ struct Frame {
   uint8_t fault = 0;  // replies only: 0, or the Fault whose message is the body
   std::string body;
   std::shared_ptr<const void> kept_until_sent;
+  bool is_control = false;  // its connection is not the main lane; on the wire in requests only
 };
 
 // A listener sends a client an empty frame of this call, and the client sends it back if its process runs.

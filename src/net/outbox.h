@@ -21,6 +21,7 @@ class Outbox {
   bool withdraw(uint64_t call);
 
   bool has_frames() const { return !small_frames_.empty() || !large_frames_.empty(); }
+  bool has_small_frames() const { return !small_frames_.empty(); }
   bool has_unsent_bytes() const { return has_frames() || written_bytes_ < staged_.size(); }
   // The bytes to write next. Once those before have all gone, it encodes all small frames and a large one.
   std::string_view next();

@@ -94,9 +94,14 @@ void Throttle::note_written(int socket, size_t bytes, int64_t round_trip_ms) {
   plan_look();
 }
 
-void Throttle::wait(std::function<void()> resume) {
-  waiting_.push_back(std::move(resume));
+void Throttle::wait(Writer writer) {
+  waiting_.push_back(std::move(writer));
   plan_look();
+}
+
+void Throttle::hurry(int socket) {
+  if (const auto found = std::ranges::find(waiting_, socket, &Writer::socket); found != waiting_.end())
+    found->is_urgent = true;
 }
 
 // A process that is ending must not wait for the timer.
@@ -133,9 +138,10 @@ void Throttle::look() {
   follow_flights(now_ms);
   looked_ms_ = now_ms;
   next_look_ms_ = INT64_MAX;
+  std::ranges::stable_partition(waiting_, &Writer::is_urgent);
   size_t turns = waiting_.size() * (short_ ? ShortWindow::kPieces : 1);
   for (; turns > 0 && room_ > 0 && !waiting_.empty(); --turns) {
-    const std::function<void()> resume = std::move(waiting_.front());
+    const std::function<void()> resume = std::move(waiting_.front().resume);
     waiting_.pop_front();
     resume();
   }

@@ -70,8 +70,15 @@ class Throttle {
   // How much the socket may be given now.
   size_t room(int socket) const;
   void note_written(int socket, size_t bytes, int64_t round_trip_ms);
-  // Calls `resume` once there may be room. Those who wait take turns.
-  void wait(std::function<void()> resume);
+  struct Writer {
+    int socket = -1;
+    bool is_urgent = false;
+    std::function<void()> resume;
+  };
+  // Resumes it once there may be room. Those who wait take turns, the urgent ones first: on a thin link, one
+  // turn of all peers' keys takes longer than a lease lasts.
+  void wait(Writer writer);
+  void hurry(int socket);  // makes it urgent, if it waits
   // Before the socket is closed.
   void forget(int socket);
   // Whether it has had nothing to do for a long while. Only then may it be destroyed before its thread ends.
@@ -98,7 +105,7 @@ class Throttle {
   SendWindow window_;
   uint64_t room_ = window_.bytes();
   std::unordered_map<int, Flight> flights_;  // by socket
-  std::deque<std::function<void()>> waiting_;
+  std::deque<Writer> waiting_;
   boost::asio::steady_timer timer_;
   unsigned open_waits_ = 0;  // of the timer
   int64_t looked_ms_ = 0;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/asio/io_context.hpp>
+
 #include "net/test_nodes.h"
 
 namespace prefixsort {
@@ -84,6 +86,17 @@ TEST(SendWindow, OutlastsAPauseOfItsProcess) {
   send_for(500, window, 450);
   window.note(0, 0, 2000, 0);
   EXPECT_EQ(window.bytes(), before);
+}
+
+TEST(Throttle, UrgentWritersGoFirstAndTheOthersKeepTheirTurns) {
+  boost::asio::io_context io;
+  Throttle throttle(io);
+  std::vector<int> order;
+  for (const int socket : {1, 2, 3, 4})
+    throttle.wait({socket, socket == 4, [&order, socket] { order.push_back(socket); }});
+  throttle.hurry(3);
+  io.run();
+  EXPECT_EQ(order, std::vector({3, 4, 1, 2}));
 }
 
 TEST(Throttle, APeerThatStopsReadingHoldsUpNoOther) {
