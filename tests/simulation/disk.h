@@ -29,6 +29,7 @@ class SimulatedDisk {
   virtual pb::Receipt store(const pb::FileName& name, pb::FileInfo info) = 0;
   virtual void remove(const pb::DeleteFiles& order) = 0;
   virtual void check(const pb::FileName& /*name*/, bool /*by_age*/) {}
+  virtual std::vector<pb::FileName> doubts() { return {}; }
   virtual pb::Inventory inventory(uint64_t since) = 0;
 
   // Runs that were never synced are gone.

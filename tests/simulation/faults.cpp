@@ -49,13 +49,25 @@ void RandomFaults::strike(bool kills) {
 std::string_view RandomFaults::strike_storage() {
   // Rot just after a check can fool anyone.
   constexpr int64_t kUnreadMs = 10'000;
-  const uint64_t kind = time_.below(4);
+  const uint64_t kind = time_.below(5);
   if (kind == 0) {
     heal_later(cluster_.back_up_etcd());
     return "losses of etcd";
   }
   const auto node = static_cast<NodeId>(unlucky_machine_);
   auto& disk = dynamic_cast<RealDisk&>(nodes_[node].disk);
+  if (const NodeId keepers = cluster_.file().keepers.size(); kind == 4 && node < keepers) {
+    // One keeper misses some writes. Of those that have them, one goes back with etcd, and one is away.
+    const NodeId lagging = (node + 1) % keepers;
+    nodes_.alter(lagging).paused = nodes_[lagging].alive;
+    heal_later([=, this, restore = disk.back_up(), restore_etcd = cluster_.back_up_etcd()] {
+      nodes_.alter(lagging).paused = false;
+      cut_power(node, restore);
+      cut_power((node + 2) % keepers);
+      restore_etcd();
+    });
+    return "keepers gone back";
+  }
   if (kind == 1) cut_power(node);
   bool has_rotted = false;
   for (uint64_t left = 1 + time_.below(6); left > 0; --left)

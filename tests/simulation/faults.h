@@ -15,8 +15,8 @@ class RandomFaults {
 
   // Without `kills`: only a pause, slowness or a change of leader.
   void strike(bool kills);
-  // Those that take the real store and keepers: rot, and an etcd that loses writes. Returns which it was, or
-  // nothing if it found nothing to strike.
+  // Those that take the real store and keepers: rot, and keepers or an etcd that lose writes. Returns which
+  // it was, or nothing if it found nothing to strike.
   std::string_view strike_storage();
   bool healed() const { return open_faults_ == 0; }
   NodeId drained() const { return drained_; }

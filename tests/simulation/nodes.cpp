@@ -171,6 +171,8 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
     case pb::Request::kDeleteFiles:
       alter(node).disk.remove(request.delete_files());
       return nodes_[node].disk.inventory(request.delete_files().since()).SerializeAsString();
+    case pb::Request::kListDoubts:
+      return pack_names(nodes_[node].disk.doubts()).SerializeAsString();
     case pb::Request::kCheckFiles:
       check(node, request.check_files());
       return {};

@@ -133,6 +133,8 @@ void RealDisk::check(const pb::FileName& name, bool by_age) {
   store_->check(name, by_age);
 }
 
+std::vector<pb::FileName> RealDisk::doubts() { return store_->doubts(); }
+
 pb::Inventory RealDisk::inventory(uint64_t since) {
   pb::Inventory inventory = store_->inventory(since);
   for (pb::FileInfo& info : *inventory.mutable_added()) info = as_simulated(std::move(info));

@@ -25,6 +25,7 @@ class RealDisk : public SimulatedDisk {
   pb::Receipt store(const pb::FileName& name, pb::FileInfo info) override;
   void remove(const pb::DeleteFiles& order) override;
   void check(const pb::FileName& name, bool by_age) override;
+  std::vector<pb::FileName> doubts() override;
   pb::Inventory inventory(uint64_t since) override;
 
   // Segments that were deleted a moment ago may be back.

@@ -56,6 +56,15 @@ Disks SurvivalJudge::disks(bool without_rot) const {
       if (!cluster_.is_doomed(node, file) && !(without_rot && is_rotten))
         disk.emplace_hint(disk.end(), file, &info);
     }
+    // So is damage that the node has found, but has yet to list.
+    const auto is_damaged = [](const auto& file) {
+      return std::get<pb::Kind>(file.first) == pb::KIND_DAMAGED;
+    };
+    const auto damaged = std::ranges::find_if(disk, is_damaged);
+    if (without_rot || damaged == disk.end()) continue;
+    for (const FileKey& file : cluster_.leader()->context().files.files(node) | std::views::keys) {
+      if (std::get<pb::Kind>(file) == pb::KIND_SEGMENT) disk.emplace(file, damaged->second);
+    }
   }
   return disks;
 }
