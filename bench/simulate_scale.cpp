@@ -99,7 +99,7 @@ class ScaleRun {
           "  its plan and manifest take {} bytes\n",
           cluster_.records().stored_bytes("plan", job) + cluster_.records().stored_bytes("manifest", job));
     }
-    fmt::print("{} ranges\n", cluster_.leader()->tables().repairer(job_).items());
+    fmt::print("{} ranges\n", cluster_.leader()->tables().version(job_).items());
   }
 
   void assemble(const Strain& strain) {

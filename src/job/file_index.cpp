@@ -16,6 +16,7 @@ void FileIndex::add(NodeId node, const pb::FileInfo& info) {
   held.bytes += growth;
   files.stored_bytes += growth;
   files.add(node, info);
+  if (listener_) listener_(to_key(info.name()), false);
 }
 
 void FileIndex::remove(NodeId node, const pb::FileName& name) {
@@ -28,6 +29,7 @@ void FileIndex::remove(NodeId node, const pb::FileName& name) {
   --files.count;
   files.stored_bytes -= entry.mapped().bytes;
   files.remove(node, name);
+  if (listener_) listener_(entry.key(), true);
 }
 
 void FileIndex::clear(NodeId node) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -22,6 +23,9 @@ class FileIndex {
   void add(NodeId node, const pb::FileInfo& info);
   void remove(NodeId node, const pb::FileName& name);
   void clear(NodeId node);
+  // It is told of each file that some node has listed or lost, and must not change the index.
+  using Listener = std::function<void(const FileKey&, bool is_gone)>;
+  void listen(Listener listener) { listener_ = std::move(listener); }
 
   // The reference stays valid until `forget_if_empty`.
   JobFiles& of_job(uint64_t job) { return jobs_[job]; }
@@ -50,6 +54,7 @@ class FileIndex {
   };
   const OnNode& on(NodeId node) const;
 
+  Listener listener_;
   uint64_t version_ = 1;
   std::map<NodeId, OnNode> nodes_;
   std::map<uint64_t, JobFiles> jobs_;

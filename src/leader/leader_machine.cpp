@@ -294,7 +294,7 @@ pb::TableView LeaderMachine::open_table(const pb::OpenTable& request) {
 void LeaderMachine::pin(uint64_t job) {
   const pb::JobState state = context_.records.job(job).state();
   if (state == pb::JOB_QUEUED) return;
-  if (state != pb::JOB_LOADING) tables_.repairer(job);
+  if (state != pb::JOB_LOADING) tables_.version(job);
   tables_.pin(job);
 }
 

@@ -100,13 +100,13 @@ std::string Records::content_of(std::string_view value) {
 uint64_t Records::memory_bytes_of(std::string_view key, uint64_t value_bytes) {
   constexpr uint64_t kEntryBytes = 160;
   constexpr uint64_t kJobBytes = 700;
-  constexpr uint64_t kRepairerBytes = 2500;
+  constexpr uint64_t kKeptVersionBytes = 2500;
   if (key.starts_with("job/")) return kJobBytes + (2 * value_bytes);
   if (key.starts_with("appended/")) return kEntryBytes + (4 * value_bytes);
   if (key.starts_with("view/")) return (3 * kEntryBytes) + (8 * value_bytes);
   // A kept version has these parsed too.
   if (key.starts_with("manifest/") || key.starts_with("layer/") || key.starts_with("chunks/"))
-    return kRepairerBytes + (6 * value_bytes);
+    return kKeptVersionBytes + (6 * value_bytes);
   return kEntryBytes + ((key.starts_with("plan/") || key.starts_with("table/") ? 3 : 1) * value_bytes);
 }
 

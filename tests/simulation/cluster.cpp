@@ -92,6 +92,7 @@ class SimulatedCluster::Env : public LeaderEnv {
   }
   void write_log(std::string_view event, std::string_view message) override {
     constexpr size_t kLinesKept = 40;
+    invariant(event != "deletion_refused", "the guard has no wrong choice to make up for");
     owner_.losses_ += event == "node_lost" ? 1 : 0;
     owner_.log_.push_back(fmt::format("{} ms: {}: {}", owner_.time_.now_ms(), event, message));
     if (is_traced()) fmt::print("{}\n", owner_.log_.back());

@@ -293,6 +293,19 @@ class Chain {
     for (const uint64_t job : needed)
       segments.insert(segments.end(), versions_.at(job).segments.begin(), versions_.at(job).segments.end());
     EXPECT_EQ(judge_.harm_of(order, segments), "") << "at " << time_.now_ms() << " ms";
+    // The health that is kept up to date must be what a pass would find, since small merges commit on its
+    // word.
+    for (const uint64_t job : needed) {
+      if (!cluster_.leader()->tables().has(job)) continue;
+      KeptVersion& version = cluster_.leader()->tables().version(job);
+      KeptVersion::Health due;
+      for (size_t item = 0; item < version.items(); ++item) {
+        due.unmirrored += version.assess(item).safety != Safety::kMirrored ? 1 : 0;
+        due.at_risk += version.assess(item).safety >= Safety::kExposed ? 1 : 0;
+      }
+      EXPECT_EQ(version.health().unmirrored, due.unmirrored);
+      EXPECT_EQ(version.health().at_risk, due.at_risk);
+    }
   }
 
   Ids open_jobs() {
@@ -438,8 +451,8 @@ TEST_P(ChainsOfNights, SoAreThoseOnTheRealStoreAndKeepers) {
   for_each_seed(100, [&](uint64_t seed) {
     if (seed % kShards == GetParam()) Chain(seed, seen, Extra::kRealStorage).run();
   });
-  for (const char* event :
-       {"losses of etcd", "rot on a running node", "rot on a stopped node", "compactions"})
+  for (const char* event : {"losses of etcd", "keepers gone back", "rot on a running node",
+                            "rot on a stopped node", "compactions"})
     EXPECT_GT(seen[event], 2U) << "the chains no longer lead to " << event;
 }
 

@@ -135,8 +135,8 @@ class Schedule {
   bool at_rest() {
     if (segments_.empty() || cluster_.leader() == nullptr || !cluster_.leader()->tables().has(kSimulatedJob))
       return false;
-    ReplicaRepairer& repairer = cluster_.leader()->tables().repairer(kSimulatedJob);
-    return repairer.idle() && repairer.health().at_risk == 0;
+    KeptVersion& kept = cluster_.leader()->tables().version(kSimulatedJob);
+    return kept.copying == 0 && kept.health().at_risk == 0;
   }
 
   // Drained nodes are empty, and a mirrored table is two copies of each segment and nothing else.

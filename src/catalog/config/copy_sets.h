@@ -17,6 +17,7 @@ class CopySets {
  public:
   CopySets() = default;
   explicit CopySets(const ClusterFile& cluster);
+  bool operator==(const CopySets&) const = default;
 
   // Whether the machines that take data are in two racks or more.
   bool has_racks() const { return has_racks_; }
@@ -33,6 +34,7 @@ class CopySets {
     uint32_t position = 0;        // in the ring
     std::vector<NodeId> nodes{};  // that are not drained
     std::vector<NodeId> partners{};
+    bool operator==(const Machine&) const = default;
   };
   bool may_pair(const Machine& one, const Machine& other) const;
   void pair_up(const std::vector<Machine*>& ring);

@@ -74,10 +74,4 @@ bool CopyChecks::are_running() const {
   return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.is_busy; });
 }
 
-void CopyChecks::drop_waiting() {
-  for (auto& [node, queue] : queues_) {
-    for (const FileKey& file : std::exchange(queue.waiting, {})) end_check(node, file, 0);
-  }
-}
-
 }  // namespace prefixsort

@@ -28,11 +28,8 @@ class CopyChecks {
 
   bool are_due() const { return due_ > 0 || news_ms_.has_value(); }
   bool are_running() const;
-  // Whether some are running, or have ended without the owner's having asked again.
-  bool have_begun() const { return are_running() || news_ms_.has_value(); }
   // Whether every check that was ever due has passed, with no change of nodes while it ran.
   bool have_all_passed() const { return due_ == 0 && !has_doubts_; }
-  void drop_waiting();
   // Once none is due. It frees the tables too.
   void forget() { copies_ = decltype(copies_)(); }
 

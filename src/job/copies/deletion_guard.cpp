@@ -20,21 +20,40 @@ DeletionGuard::DeletionGuard(const World& world, const FileIndex& index,
   }
 }
 
-void DeletionGuard::spare_for(ReplicaRepairer& user) {
+void DeletionGuard::spare_for(KeptVersion& user) {
+  if (jobs_.empty()) return;
   const StoredVersion& version = user.subject();
-  if (!jobs_.empty() && user.health().at_risk > 0) {
-    for (size_t item = 0; item < version.items(); ++item) {
-      if (user.assess(item).safety >= Safety::kExposed)
-        spare_layers_below(version.key(item), version.holders(item));
+  if (user.health().at_risk > 0) {
+    for (const auto& [item, grade] : user.flaws()) {
+      if (grade.safety >= Safety::kExposed) spare_layers_below(version.key(item), version.holders(item));
     }
   }
-  if (std::ranges::none_of(jobs_, [&](uint64_t job) { return version.files.contains(job); })) return;
-  for (size_t item = 0; item < version.items(); ++item) {
-    const auto found = machines_left_.find(version.key(item));
-    if (found == machines_left_.end() || (version.is_table() && version.range(item).parts() == 0)) continue;
-    // A spread range has its second copy in the runs.
-    if (found->second == 0 || user.assess(item).safety != Safety::kSpread) spared_.insert(found->first);
+  const bool has_own = jobs_.contains(user.job());
+  for (size_t item = 0; has_own && !version.is_table() && item < version.items(); ++item)
+    spare_item(user, item);
+  const auto& groups = version.manifest.groups();
+  const Manifest* below = version.manifest.below();
+  for (size_t number = 0; number < groups.size(); ++number) {
+    // A line of the version's own job does not name it, and is in its top layer.
+    const bool may_have_own = has_own && (below == nullptr || below->groups()[number] != groups[number]);
+    const bool has_others =
+        std::ranges::any_of(groups[number]->jobs, [&](uint64_t job) { return jobs_.contains(job); });
+    if (!may_have_own && (!has_others || cleared_.contains(groups[number].get()))) continue;
+    bool names_any = false;
+    const size_t first = number * Manifest::kGroupRanges;
+    for (size_t item = first; item < std::min(first + Manifest::kGroupRanges, version.items()); ++item)
+      names_any |= spare_item(user, item);
+    if (!names_any) cleared_.insert(groups[number].get());
   }
+}
+
+// Returns whether the item is one of the files that would be left on under two machines.
+bool DeletionGuard::spare_item(KeptVersion& user, size_t item) {
+  const auto found = machines_left_.find(user.subject().key(item));
+  if (found == machines_left_.end() || !user.needs_file(item)) return false;
+  // A spread range has its second copy in the runs.
+  if (found->second == 0 || user.assess(item).safety != Safety::kSpread) spared_.insert(found->first);
+  return true;
 }
 
 // The segment's holders keep their own layers unasked.

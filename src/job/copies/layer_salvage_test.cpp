@@ -4,6 +4,7 @@
 
 #include "catalog/config/cluster_file.h"
 #include "job/copies/deletion_guard.h"
+#include "job/copies/reconcilers.h"
 
 namespace prefixsort {
 namespace {
@@ -42,10 +43,11 @@ TEST_F(LayerSalvageTest, ABareLayerStaysUntilTheRangeAboveItHasTwoCopies) {
   lines->add_ranges()->set_attempt(7);
   lines->mutable_ranges(0)->set_parts(1);
   version.manifest.add({2, lines});
-  ReplicaRepairer repairer(version, world_, index_.of_job(2));
+  Reconcilers tables(world_, index_, 2, [](const FileKey&) {});
+  KeptVersion& kept = tables.add(version);
   const auto deleting_nodes = [&] {
     DeletionGuard guard(world_, index_, doomed);
-    guard.spare_for(repairer);
+    guard.spare_for(kept);
     std::set<NodeId> nodes;
     for (const PlacedFile& file : guard.allowed()) nodes.insert(file.node);
     return nodes;

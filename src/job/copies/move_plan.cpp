@@ -16,22 +16,21 @@ constexpr double kLeastExcessBytes = 1 << 20;
 // A move must narrow the gap between its two nodes even if its size has been guessed too low.
 constexpr double kSizeMargin = 1.25;
 constexpr size_t kMostStrangers = 256;
-// In one plan. Each takes a pass over the node's files, of which a deep table has thousands.
+// In one plan, which holds up the leader. A node of a deep table has thousands of ranges.
 constexpr unsigned kMostMovesFromNode = 64;
+constexpr size_t kMostSharesOfNode = 1024;
 
-// The files on one node that move together, since they rest on one whole file.
-struct Family {
-  uint64_t job = 0;
-  double bytes = 0;
-  std::multimap<size_t, FileKey> files;  // by depth
-  std::set<NodeId> others;               // that have the second copies
-  bool movable = true;
+struct Share : Reconciler::Share {
+  std::shared_ptr<Reconciler> table;
+
+  double size() const { return static_cast<double>(bytes); }
 };
 
 class Planner {
  public:
-  Planner(const World& world, const FileIndex& index, const LiveFiles& live, const std::set<NodeId>& resting)
-      : world_(world), index_(index), live_(live), resting_(resting), bytes_(world.nodes.size()) {
+  Planner(const World& world, const FileIndex& index, const Reconcilers& tables,
+          const std::set<NodeId>& resting)
+      : world_(world), index_(index), tables_(tables), resting_(resting), bytes_(world.nodes.size()) {
     for (NodeId node = 0; node < bytes_.size(); ++node) {
       if (!world.keeps(node)) continue;
       bytes_[node] = static_cast<double>(index.bytes_on(node));
@@ -49,16 +48,8 @@ class Planner {
 
   MovePlan plan(bool begun) {
     if (by_bytes_.empty()) return {};
-    std::set<NodeId> too_close;
-    for (const auto& live : live_) {
-      const std::vector<NodeId> two = keepers_of(live.first);
-      for (const NodeId node : two) live_on_[node].push_back(&live);
-      if (two.size() == 2 && !world_.copy_sets.apart(two[0], two[1]))
-        too_close.insert(two.begin(), two.end());
-    }
-    for (const NodeId node : too_close) take_apart(node);
-    for (const bool may_split : {false, true}) {
-      for (const NodeId node : too_close) take_rest_apart(node, may_split);
+    for (const auto& table : tables_.all()) {
+      for (const FileKey& file : table->files_not_apart()) take_apart(file);
     }
     MovePlan plan;
     const size_t parting_moves = moves_.size();
@@ -76,62 +67,40 @@ class Planner {
     return bytes < std::min(share * mean_, mean_ - kLeastExcessBytes);
   }
 
-  std::vector<NodeId> keepers_of(const FileKey& file) const {
-    std::vector<NodeId> nodes = index_.holders(to_name(file));
-    std::erase_if(nodes, [&](NodeId node) { return !world_.keeps(node); });
-    return nodes;
+  std::optional<Share> share_of(const FileKey& file, NodeId node) const {
+    const auto table = tables_.of(file);
+    const auto share = table ? table->share_of(file, node) : std::nullopt;
+    return share ? std::optional(Share{*share, table}) : std::nullopt;
   }
 
   // Largest first.
-  std::vector<Family> families_on(NodeId node) const {
-    const FileIndex::Files& held = index_.files(node);
-    std::map<FileKey, Family> by_base;
-    std::map<FileKey, std::pair<FileKey, size_t>> counted;  // with the whole file below, and the depth
-    for (const auto* live : live_on_[node]) {
-      const auto file = held.find(live->first);
-      std::vector<FileKey> chain;
-      uint64_t bytes = 0;
-      auto at = file;
-      for (; at != held.end() && !counted.contains(at->first); at = FileIndex::parent_of(held, at->first)) {
-        chain.push_back(at->first);
-        bytes += at->second.bytes;
-      }
-      auto [base, depth] = at == held.end() ? std::pair(chain.back(), size_t{0}) : counted.at(at->first);
-      for (const FileKey& key : chain | std::views::reverse) counted[key] = {base, ++depth};
-      Family& family = by_base[base];
-      family.job = live->second;
-      family.bytes += static_cast<double>(bytes);
-      family.files.emplace(depth, file->first);
-      const std::vector<NodeId> two = keepers_of(file->first);
-      family.movable &= two.size() == 2;
-      family.others.insert(two.begin(), two.end());
-      family.others.erase(node);
+  std::vector<Share> shares_on(NodeId node) const {
+    std::vector<Share> shares;
+    std::set<std::pair<const Reconciler*, RangeId>> seen;
+    for (const FileKey& file : index_.files(node) | std::views::keys) {
+      const pb::Kind kind = std::get<pb::Kind>(file);
+      if (shares.size() == kMostSharesOfNode) break;
+      auto share = kind == pb::KIND_SEGMENT || kind == pb::KIND_CHUNK ? share_of(file, node) : std::nullopt;
+      if (share && seen.emplace(share->table.get(), share->range).second) shares.push_back(std::move(*share));
     }
-    std::vector<Family> families;
-    for (auto& [base, family] : by_base) {
-      if (family.movable) families.push_back(std::move(family));
-    }
-    std::ranges::sort(families, std::greater(), &Family::bytes);
-    return families;
+    std::ranges::stable_sort(shares, std::greater(), &Share::bytes);
+    return shares;
   }
 
-  bool is_planned(const Family& family) const {
-    return std::ranges::any_of(family.files,
-                               [&](const auto& file) { return planned_.contains(file.second); });
-  }
+  bool is_planned(const Share& share) const { return planned_.contains({share.table.get(), share.range}); }
 
   // The emptiest node that is `wanted`, among the partners of the node that keeps its copy, or else among
   // all. A stranger makes one more pair of machines that must not fail together.
-  NodeId target_for(const Family& family, bool strangers, const std::function<bool(NodeId)>& wanted) const {
+  NodeId target_for(const Share& share, bool strangers, const std::function<bool(NodeId)>& wanted) const {
     NodeId best = kNoNode;
     const auto consider = [&](NodeId node) {
       if ((best == kNoNode || bytes_[node] < bytes_[best]) && world_.keeps(node) && node != world_.spared &&
-          !resting_.contains(node) && wanted(node) && std::ranges::all_of(family.others, [&](NodeId other) {
-            return world_.copy_sets.apart(other, node);
-          }))
+          !resting_.contains(node) && !world_.nodes[node].is_slow() && wanted(node) &&
+          std::ranges::all_of(share.others,
+                              [&](NodeId other) { return world_.copy_sets.apart(other, node); }))
         best = node;
     };
-    std::ranges::for_each(world_.copy_sets.partners(*family.others.begin()), consider);
+    std::ranges::for_each(world_.copy_sets.partners(*share.others.begin()), consider);
     if (strangers && best == kNoNode)
       std::ranges::for_each(by_bytes_ | std::views::take(kMostStrangers) | std::views::values, consider);
     return best;
@@ -143,104 +112,84 @@ class Planner {
     if (is_listed) by_bytes_.emplace(bytes_[node], node);
   }
 
-  void add_move(const Family& family, NodeId from, NodeId to) {
-    Move& move = moves_.emplace_back(family.job, from, to);
-    for (const auto& [depth, file] : family.files) {
-      move.files.push_back(to_name(file));
-      planned_.insert(file);
-    }
-    add_bytes(from, -family.bytes);
-    add_bytes(to, family.bytes);
+  void add_move(const Share& share, NodeId from, NodeId to) {
+    moves_.push_back({share.table, share.range, from, to});
+    planned_.emplace(share.table.get(), share.range);
+    ++moves_from_[from];
+    add_bytes(from, -share.size());
+    add_bytes(to, share.size());
   }
 
-  void move_apart(const Family& family, NodeId node) {
-    const NodeId to = target_for(family, true, [&](NodeId other) { return other != node; });
-    if (to != kNoNode) add_move(family, node, to);
-  }
-
-  // The fuller of the two nodes gives its copy away. The later of them is the last to get the chance.
-  void take_apart(NodeId node) {
-    for (const Family& family : families_on(node)) {
-      const auto yields_to = [&](NodeId other) {
-        return !world_.copy_sets.apart(node, other) && (other < node || bytes_[node] >= bytes_[other]);
-      };
-      if (!is_planned(family) && std::ranges::any_of(family.others, yields_to)) move_apart(family, node);
-    }
-  }
-
-  // A family's second copies may lie in so many racks that no node is apart from them all. Then the other
-  // node's family goes, and failing that just the files that are too close, though they then share less.
-  void take_rest_apart(NodeId node, bool may_split) {
-    for (const Family& family : families_on(node)) {
-      const auto too_close = std::ranges::find_if(
-          family.others, [&](NodeId other) { return !world_.copy_sets.apart(node, other); });
-      if (too_close == family.others.end() || is_planned(family)) continue;
-      Family moved = family;
-      if (may_split) {
-        moved.others = {*too_close};
-        std::erase_if(moved.files, [&](const auto& file) {
-          return std::ranges::count(keepers_of(file.second), *too_close) == 0;
-        });
+  // The fullest holder that can gives its copy away. The other copies of its share may lie in so many racks
+  // that no node is apart from them all. Then just the files that gain by it move, though they then share
+  // less.
+  void take_apart(const FileKey& file) {
+    std::vector<NodeId> holders = index_.holders(to_name(file));
+    std::erase_if(holders, [&](NodeId node) { return !world_.keeps(node); });
+    std::ranges::sort(holders, std::greater(), [&](NodeId node) { return std::pair(bytes_[node], node); });
+    if (moves_from_[holders.front()] >= kMostMovesFromNode) return;
+    for (const bool may_split : {false, true}) {
+      for (const NodeId node : holders) {
+        std::optional<Share> share = share_of(file, node);
+        if (!share || is_planned(*share)) continue;
+        if (may_split)
+          std::erase_if(share->others, [&](NodeId other) { return std::ranges::count(holders, other) == 0; });
+        const NodeId to = target_for(*share, true, [&](NodeId other) { return other != node; });
+        if (to != kNoNode) return add_move(*share, node, to);
       }
-      move_apart(moved, node);
     }
   }
 
   // Whether it has found a move away from the node.
-  bool lighten(NodeId node, const std::vector<Family>& families) {
+  bool lighten(NodeId node, const std::vector<Share>& shares) {
     for (const bool strangers : {false, true}) {
-      for (const Family& family : families) {
+      for (const Share& share : shares) {
         const auto gains = [&](NodeId to) {
-          return bytes_[to] < mean_ && bytes_[node] - bytes_[to] > kSizeMargin * family.bytes &&
+          return bytes_[to] < mean_ && bytes_[node] - bytes_[to] > kSizeMargin * share.size() &&
                  (is_above(bytes_[node], 1 + kEndWithin) || is_below(bytes_[to], 1 - kEndWithin));
         };
-        if (family.bytes == 0 || !gains(by_bytes_.begin()->second) || is_planned(family)) continue;
-        const NodeId to = target_for(family, strangers, gains);
+        if (share.bytes == 0 || !gains(by_bytes_.begin()->second) || is_planned(share)) continue;
+        const NodeId to = target_for(share, strangers, gains);
         if (to == kNoNode) continue;
-        add_move(family, node, to);
+        add_move(share, node, to);
         return true;
       }
     }
     return false;
   }
 
-  // The fullest node gives one family at a time, until none above the mean can.
+  // The fullest node gives one range at a time, until none above the mean can.
   void even_out() {
-    std::map<NodeId, std::vector<Family>> families;
+    std::map<NodeId, std::vector<Share>> shares;
     std::set<std::pair<double, NodeId>> givers = by_bytes_;
-    std::vector<unsigned> moves(bytes_.size());
     while (!givers.empty() && givers.rbegin()->first > mean_) {
       const NodeId node = givers.extract(std::prev(givers.end())).value().second;
-      if (!families.contains(node)) families[node] = families_on(node);
-      if (lighten(node, families[node]) && ++moves[node] < kMostMovesFromNode) {
+      if (!shares.contains(node)) shares[node] = shares_on(node);
+      if (lighten(node, shares[node]) && moves_from_[node] < kMostMovesFromNode) {
         givers.emplace(bytes_[node], node);
       } else {
-        families.erase(node);
+        shares.erase(node);
       }
     }
   }
 
   const World& world_;
   const FileIndex& index_;
-  const LiveFiles& live_;
+  const Reconcilers& tables_;
   const std::set<NodeId>& resting_;
   std::vector<double> bytes_;  // once the moves so far are made
-  std::vector<std::vector<const LiveFiles::value_type*>> live_on_{bytes_.size()};  // by node
+  std::vector<unsigned> moves_from_ = std::vector<unsigned>(bytes_.size());
   std::set<std::pair<double, NodeId>> by_bytes_;
   double mean_ = 0;
   std::list<Move> moves_;
-  std::set<FileKey> planned_;
+  std::set<std::pair<const Reconciler*, RangeId>> planned_;
 };
 
 }  // namespace
 
-bool is_uneven(const World& world, const FileIndex& index) {
-  return Planner(world, index, {}, {}).is_uneven();
-}
-
-MovePlan plan_moves(const World& world, const FileIndex& index, const LiveFiles& live,
+MovePlan plan_moves(const World& world, const FileIndex& index, const Reconcilers& tables,
                     const std::set<NodeId>& resting, bool begun) {
-  return Planner(world, index, live, resting).plan(begun);
+  return Planner(world, index, tables, resting).plan(begun);
 }
 
 }  // namespace prefixsort

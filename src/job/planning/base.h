@@ -24,7 +24,7 @@ struct Base {
   // takes a base that has been mirrored, since a spread range's runs go with its version.
   bool counts_leaving_holders = false;
   const FileIndex* files = nullptr;
-  // The node that a holder's copy of the segment is moving to, or kNoNode. See job/copies/rebalancer.h.
+  // The node that a holder's copy of the segment is moving to, or kNoNode. See job/copies/reconciler.h.
   std::function<NodeId(NodeId, const pb::FileName&)> heir_of = [](NodeId, const auto&) { return kNoNode; };
   // Whether every range is known to be on two machines. It takes no pass over them.
   std::function<bool()> is_mirrored = [] { return false; };

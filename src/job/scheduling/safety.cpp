@@ -29,20 +29,6 @@ size_t machines_keeping(const World& world, const std::vector<NodeId>& holders) 
   return first ? 1 : 0;
 }
 
-std::vector<NodeId> best_holders(const World& world, const std::vector<NodeId>& holders) {
-  std::vector<NodeId> best;
-  for (const NodeId one : holders) {
-    if (!world.keeps(one)) continue;
-    if (best.empty()) best = {one};
-    for (const NodeId other : holders) {
-      if (!world.keeps(other) || world.machine(one) == world.machine(other)) continue;
-      if (world.copy_sets.apart(one, other)) return {one, other};
-      if (best.size() < 2) best = {one, other};
-    }
-  }
-  return best;
-}
-
 Assessment assess_copies(const World& world, const std::vector<NodeId>& holders) {
   NodeId best = kNoNode;
   for (const NodeId node : holders) {

@@ -61,10 +61,6 @@ class SafetyJudge {
 // How many machines, up to two, have a copy that counts.
 size_t machines_keeping(const World& world, const std::vector<NodeId>& holders);
 
-// The two of the holders that are best kept: apart if any are, and else the first on different machines.
-// Fewer if no two machines keep a copy.
-std::vector<NodeId> best_holders(const World& world, const std::vector<NodeId>& holders);
-
 // What whole copies alone say: mirrored, exposed or lost.
 Assessment assess_copies(const World& world, const std::vector<NodeId>& holders);
 

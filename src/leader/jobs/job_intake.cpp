@@ -73,7 +73,7 @@ void JobQueue::check_memory(const pb::Submit& request) {
   const pb::JobSpec& spec = request.spec();
   const uint64_t base =
       spec.from_scratch() ? 0 : current_version(context_.records.table_or_empty(spec.table())).job();
-  uint64_t ranges = base == 0 ? context_.host.cluster->nodes.size() : tables_.repairer(base).items();
+  uint64_t ranges = base == 0 ? context_.host.cluster->nodes.size() : tables_.version(base).items();
   if (request.has_plan()) ranges = request.plan().weights_size();
   context_.memory.admits(spec,
                          context_.memory.job_bytes(ranges) + MemoryBudget::dataset_bytes(request.upload()));
@@ -151,7 +151,7 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
       add_shortfall(context_.registry, record.id(), request.dataset(), shortfall);
       for (const uint64_t load :
            request.base_job() == 0 ? Ids() : context_.records.loads_in(request.base_job())) {
-        const pb::Dataset& earlier = tables_.repairer(load).subject().dataset;  // throws if it is gone
+        const pb::Dataset& earlier = tables_.version(load).subject().dataset;  // throws if it is gone
         add_shortfall(context_.registry, load, earlier, shortfall);
         LoadChecks& checks =
             load_checks_.try_emplace(record.id(), context_.registry, record.id()).first->second;
@@ -260,7 +260,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
     add_shortfall(context_.registry, job, request.upload(), *not_yet.mutable_shortfall());
     if (!not_yet.shortfall().singles().empty()) return not_yet;
     change.put("chunks", job, request.upload());
-    if (request.base_job() != 0) tables_.repairer(request.base_job());  // throws if it is gone
+    if (request.base_job() != 0) tables_.version(request.base_job());  // throws if it is gone
     record.set_base_job(request.base_job());
     // An earlier leader may have got so far.
     if (request.has_plan() && !context_.records.has("plan", job)) change.put("plan", job, request.plan());

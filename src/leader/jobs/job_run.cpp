@@ -211,7 +211,7 @@ void JobRun::commit(const auto& scheduler) {
   }
   const Totals kept = to_totals(result.report.kept());
   if (record_.is_append() && record_.base_job() != 0) {
-    check_append(job_.tables.repairer(record_.base_job()).subject().manifest,
+    check_append(job_.tables.version(record_.base_job()).subject().manifest,
                  to_totals(job_.files.attempts.at(winners.front()).metadata.input().totals()), kept,
                  record_.spec().layout().unique());
   }

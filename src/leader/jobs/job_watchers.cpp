@@ -55,7 +55,7 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   }
   view.set_mirror_state(tables_.mirror_state(view.record()));
   if (view.mirror_state() == pb::MIRROR_STATE_RUNNING) {
-    const pb::DiskRefusal& refusal = *view.mutable_refusal() = tables_.repairer(job).refusal();
+    const pb::DiskRefusal& refusal = *view.mutable_refusal() = tables_.version(job).refusal();
     // A copy that has run for so long has probably found room.
     if (!refusal.error().empty() && refusal.ended_ago_ms() < kCopyStallMs)
       view.set_waiting_for(fmt::format("a disk that takes its copies ({})", refusal.error()));

@@ -15,8 +15,7 @@ namespace {
 
 constexpr size_t kReportsKept = 256;
 constexpr int64_t kLongestRestMs = 2'000;  // a pass may have waited for the catalogue
-
-using RepairLevel = ReplicaRepairer::RepairLevel;
+constexpr size_t kWantedCopies = 2;
 
 pb::MirrorState mirror_state_at_commit(const pb::JobRecord& job) {
   if (job.spec().mirror() == pb::MIRROR_BEFORE_COMMIT || job.base_job() != 0) return pb::MIRROR_STATE_DONE;
@@ -63,29 +62,8 @@ bool may_rest_on(const pb::JobRecord& version, const pb::JobRecord& other) {
 // Pins live in the leader's memory, so a new leader gives all loaders time to renew theirs.
 TableManager::TableManager(LeaderContext& context)
     : context_(context),
-      rebalancer_(context.world, context.files,
-                  {.live_files = [this] { return live_files(); },
-                   .is_in_use = std::bind_front(&TableManager::bars_moves, this),
-                   .run =
-                       [this](uint64_t job, NodeCommand command) {
-                         if (has(job)) kept(job).recount_due = true;
-                         context_.registry.run(job, std::move(command), scope_, "move_failed");
-                       },
-                   .remove = std::bind_front(&TableManager::remove, this),
-                   .are_apart =
-                       [this] {
-                         return std::ranges::all_of(
-                             kept_, [](auto& one) { return one.second.repairer.health().not_apart == 0; });
-                       },
-                   .appends = std::bind_front(&TableManager::jobs_building_on, this),
-                   .later_files =
-                       [this](uint64_t job) {
-                         std::vector<pb::FileName> names;
-                         const StoredVersion* later = edited_since(job);
-                         for (size_t range = 0; later != nullptr && range < later->items(); ++range)
-                           names.push_back(later->file(range));
-                         return names;
-                       }}) {
+      reconcilers_(context.world, context.files, kWantedCopies,
+                   std::bind_front(&TableManager::note_loose, this)) {
   for (const auto& [job, record] : context.records.jobs()) {
     if (record.state() == pb::JOB_LOADING) pin(job);
   }
@@ -100,10 +78,11 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   for (const uint64_t maker : subject.manifest.jobs()) subject.files[maker] = &context_.files.of_job(maker);
   const auto report = context_.records.get<pb::Report>("report", job);
   const bool recorded = !report || report->mirrored_ms() != 0;
-  ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job), &context_.files);
-  Kept entry{
-      .repairer = std::move(repairer), .mirror_recorded = recorded, .since_ms = context_.host.steady_ms()};
-  return kept_.emplace(job, std::move(entry)).first->second;
+  Kept entry{.version = reconcilers_.add(std::move(subject)),
+             .mirror_recorded = recorded,
+             .since_ms = context_.host.steady_ms()};
+  has_work_ = true;
+  return kept_.emplace(job, entry).first->second;
 }
 
 bool TableManager::is_stored(uint64_t job) const {
@@ -121,25 +100,25 @@ TableManager::Kept* TableManager::upload(uint64_t job) {
   StoredVersion subject{record};
   subject.dataset = std::move(*chunks);
   subject.is_upload = true;
-  ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job));
-  return &uploads_.emplace(job, Kept{std::move(repairer)}).first->second;
+  return &uploads_.emplace(job, Kept{reconcilers_.add(std::move(subject))}).first->second;
 }
 
-std::vector<ReplicaRepairer*> TableManager::inputs_of(const pb::JobRecord& job) {
-  std::vector<ReplicaRepairer*> inputs;
-  if (Kept* own = upload(job.id())) inputs.push_back(&own->repairer);
+std::vector<KeptVersion*> TableManager::inputs_of(const pb::JobRecord& job) {
+  std::vector<KeptVersion*> inputs;
+  if (Kept* own = upload(job.id())) inputs.push_back(&own->version);
   Ids read = context_.records.loads_of(job);
   read.push_back(job.base_job());
   for (const uint64_t other : read) {
-    if (is_stored(other)) inputs.push_back(&repairer(other));
+    if (is_stored(other)) inputs.push_back(&version(other));
   }
   return inputs;
 }
 
 // Every deletion passes through here.
 std::vector<PlacedFile> TableManager::allowed_of(const std::vector<PlacedFile>& files) {
+  if (files.empty()) return {};
   DeletionGuard guard(context_.world, context_.files, files);
-  for (auto& [version, entry] : kept_) guard.spare_for(entry.repairer);
+  for (auto& [job, entry] : kept_) guard.spare_for(entry.version);
   for (const FileKey& file : guard.spared())
     context_.host.log("deletion_refused", "{} would be left with too few copies", describe(to_name(file)));
   return guard.allowed();
@@ -150,7 +129,12 @@ void TableManager::remove(uint64_t job, const std::vector<PlacedFile>& files) {
 }
 
 void TableManager::remove_garbage(uint64_t job, Charge charge) {
-  context_.inventories.remove(allowed_of(repairer(job).take_garbage(rebalancer_.in_transit())), charge);
+  context_.inventories.remove(allowed_of(version(job).table().take_garbage(version(job))), charge);
+}
+
+NodeId TableManager::heir_of(NodeId holder, const pb::FileName& segment) const {
+  const auto table = reconcilers_.of(to_key(segment));
+  return table ? table->heir_of(holder, segment) : kNoNode;
 }
 
 void TableManager::advance(int64_t now_ms, Jobs jobs) {
@@ -164,9 +148,9 @@ void TableManager::advance(int64_t now_ms, Jobs jobs) {
   jobs_ = std::move(jobs);
   if (now_ms < rest_until_ms_) return;
   const int64_t began_ms = context_.host.steady_ms();
+  rebalance(now_ms, settled);
   // A mirror stops yielding to jobs by the clock alone.
   if (std::exchange(has_work_, false) || now_ms - tended_ms_ > kYieldToJobsMs / 60) tend_all(now_ms, settled);
-  rebalance(now_ms, settled);
   // Passes over all ranges take at most half of the leader's time, however slow its core.
   if (const int64_t took_ms = context_.host.steady_ms() - began_ms; took_ms > kLeaderTickMs)
     rest_until_ms_ = began_ms + took_ms + std::min(took_ms, kLongestRestMs);
@@ -174,7 +158,6 @@ void TableManager::advance(int64_t now_ms, Jobs jobs) {
 
 void TableManager::tend_all(int64_t now_ms, bool settled) {
   tended_ms_ = now_ms;
-  is_repairing_ = false;
   if (std::exchange(may_drop_versions_, false)) drop_old_versions();
   // After the last write that could drop a version.
   for (const auto& [opening, ago_ms] : context_.records.term().take_opened()) {
@@ -184,40 +167,29 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
     if (context_.records.has("manifest", opening.job)) pins_.renew_as_of(opening.job, ago_ms, opening.reader);
     inherited_pins_.note_reader(opening.job);
   }
-  const RepairLevel most = settled ? RepairLevel::kFull : RepairLevel::kReadable;
-  std::set<uint64_t> needed = jobs_.open;
-  for (const auto& [name, table] : context_.records.tables()) {
-    for (const pb::Table::Version& version : table.versions()) needed.insert(version.job());
-    tend_versions(table, most, now_ms);
-  }
-  for (const auto& [name, job] : context_.records.datasets()) {
-    for (const uint64_t load : context_.records.loads_in(job)) {
-      needed.insert(load);
-      tend(kept(load), most, now_ms);
-    }
-  }
-  // What an accepted job or a client reads stays as safe as a table, whether it has a name or not.
-  const RepairLevel safe = std::min(most, RepairLevel::kSafe);
   std::erase_if(uploads_, [&](const auto& entry) {
-    return !jobs_.open.contains(entry.first) || upload(entry.first) == nullptr;
+    const bool has_ended = !jobs_.open.contains(entry.first) || upload(entry.first) == nullptr;
+    if (has_ended) reconcilers_.remove(entry.second.version);
+    return has_ended;
   });
+  const Wishes needed = find_wishes(now_ms, settled);
+  for (auto& [job, entry] : kept_) {
+    const Wish wish = needed.contains(job) ? needed.at(job) : Wish();
+    entry.version.table().set_effort(entry.version, wish.effort, wish.rank, wish.is_named);
+  }
   for (const uint64_t job : jobs_.open) {
-    if (Kept* entry = upload(job)) tend(*entry, safe, now_ms);
+    if (Kept* entry = upload(job))
+      entry->version.table().set_effort(entry->version, settled ? Effort::kSafe : Effort::kReadable, 0,
+                                        false);
   }
-  for (const uint64_t job : jobs_.read) {
-    if (needed.insert(job).second && is_stored(job))
-      tend(kept(job), jobs_.updated.contains(job) && settled ? RepairLevel::kWhole : safe, now_ms);
+  find_users();
+  for (auto& [job, command] : reconcilers_.advance()) run(job, std::move(command));
+  for (auto* entries : {&kept_, &uploads_}) {
+    for (auto& [job, entry] : *entries) tidy(entry);
   }
-  inherited_pins_.save(needed);
-  for (const auto& [job, at_ms] : pins_.all()) {
-    for (const uint64_t held : context_.records.loads_in(job)) {
-      if (needed.insert(held).second && has(held)) tend(kept(held), safe, now_ms);
-    }
-  }
-  finish_shared_work(needed, now_ms);
-  for (const uint64_t job : rebalancer_.payers()) {
-    if (edited_since(job) != nullptr) needed.insert(job);
-  }
+  const auto tables = reconcilers_.all();
+  has_work_ |= !std::ranges::all_of(tables, &Reconciler::at_rest);
+  is_repairing_ = std::ranges::any_of(tables, &Reconciler::is_repairing);
   salvage_layers();
   // Clearing away calls every node, and should not hold up a last count that a client waits for.
   const bool is_counting = std::ranges::any_of(jobs_.open, [&](uint64_t job) {
@@ -231,35 +203,65 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   clear_away(needed);
 }
 
-// An append replaces a version sooner than a large copy or check ends. That version then starts no more
-// copies, but stays until its work has ended, and the current one has built on it.
-void TableManager::finish_shared_work(std::set<uint64_t>& needed, int64_t now_ms) {
-  std::erase_if(busy_versions_, [&](uint64_t job) {
-    if (!has(job)) return true;
-    ReplicaRepairer& version = repairer(job);
-    const auto table = context_.records.tables().find(version.subject().record.spec().table());
-    if (table == context_.records.tables().end()) return true;
-    ReplicaRepairer& current = repairer(current_version(table->second).job());
-    const bool is_of_use = version.is_busy() || version.has_layers_for(current);
-    if (is_of_use && is_live_edit(current.subject().record) && needed.insert(job).second)
-      tend(kept(job), RepairLevel::kReadable, now_ms);
-    return !is_of_use && &version != &current;
-  });
+TableManager::Wishes TableManager::find_wishes(int64_t now_ms, bool settled) {
+  Wishes wishes;
+  // Until a loss has settled, the node may only be restarting.
+  const auto wish = [&](uint64_t job, Effort effort, size_t rank = SIZE_MAX) {
+    // An update commits only once its base is on two machines.
+    if (jobs_.updated.contains(job)) effort = Effort::kWhole;
+    if (!settled) effort = Effort::kReadable;
+    wishes.try_emplace(job, Wish{effort, rank, rank != SIZE_MAX});
+  };
+  for (const auto& [name, table] : context_.records.tables()) {
+    // The current version has the links first.
+    for (size_t rank = 0; const pb::Table::Version& one : table.versions() | std::views::reverse) {
+      const uint64_t job = one.job();
+      // The wall clock spans changes of leader, but may have been set back.
+      const int64_t age_ms = std::max(context_.host.unix_ms() - context_.records.job(job).ended_unix_ms(),
+                                      now_ms - kept(job).since_ms);
+      wish(job, jobs_.running && age_ms < hastened(kYieldToJobsMs) ? Effort::kSafe : Effort::kFull, rank++);
+    }
+  }
+  for (const auto& [name, job] : context_.records.datasets()) {
+    for (const uint64_t load : context_.records.loads_in(job))
+      wish(kept(load).version.job(), Effort::kFull, 0);
+  }
+  for (const uint64_t job : jobs_.open) wishes[job].effort = Effort::kNone;
+  // What an accepted job or a client reads stays as safe as a table, whether it has a name or not.
+  for (const uint64_t job : jobs_.read) wish(is_stored(job) ? kept(job).version.job() : job, Effort::kSafe);
+  const auto jobs = wishes | std::views::keys;
+  inherited_pins_.save({jobs.begin(), jobs.end()});
+  for (const auto& [job, at_ms] : pins_.all()) {
+    for (const uint64_t held : context_.records.loads_in(job)) wish(held, Effort::kSafe);
+  }
+  return wishes;
 }
 
-ReplicaRepairer::Underway TableManager::work_beside(const StoredVersion& version) {
-  ReplicaRepairer::Underway underway;
-  for (const uint64_t job : busy_versions_) {
-    if (job != version.record.id() && has(job)) repairer(job).add_shared_work(version, underway);
+void TableManager::find_users() {
+  std::map<const Reconciler*, Reconciler::Users> users;
+  for (const uint64_t job : jobs_.open) {
+    const pb::JobRecord& record = context_.records.job(job);
+    if (record.base_job() == 0) continue;
+    Reconciler::Users& of_table = users[reconcilers_.of_table(record.spec().table())];
+    if (is_live_edit(record)) of_table.live_edits.insert(job);
+    of_table.has_others |= !is_live_edit(record);
   }
-  return underway;
+  for (const uint64_t job : jobs_.read)
+    users[reconcilers_.of({job, pb::KIND_CHUNK, 0, 0}).get()].has_others = true;
+  for (const auto& table : reconcilers_.all())
+    table->set_users(users.contains(table.get()) ? users.at(table.get()) : Reconciler::Users());
+}
+
+void TableManager::run(uint64_t job, NodeCommand command) {
+  if (has(job)) kept(job).recount_due = true;
+  context_.registry.run(job, std::move(command), scope_, "copy_failed");
 }
 
 TableManager::Losses TableManager::tables_with_losses() {
   Losses tables;
   for (auto& [job, entry] : kept_) {
-    const StoredVersion& version = entry.repairer.subject();
-    if (!version.is_table() || entry.repairer.health().unreadable == 0) continue;
+    const StoredVersion& version = entry.version.subject();
+    if (!version.is_table() || entry.version.health().unreadable == 0) continue;
     const pb::JobRecord*& latest = tables[version.record.spec().table()];
     if (latest == nullptr || latest->version() < version.record.version()) latest = &version.record;
   }
@@ -272,67 +274,8 @@ void TableManager::salvage_layers() {
   const auto losses = tables_with_losses();
   if (losses.empty()) return;
   const uint64_t payer = losses.begin()->second->id();
-  for (NodeCommand& command : salvage_.advance()) {
-    kept(payer).recount_due = true;
-    context_.registry.run(payer, std::move(command), scope_, "copy_failed");
-  }
+  for (NodeCommand& command : salvage_.advance()) run(payer, std::move(command));
   has_work_ |= salvage_.is_busy();
-}
-
-// A move of any version counts towards the current one's job.
-LiveFiles TableManager::live_files() {
-  LiveFiles live;
-  const auto add = [&](uint64_t job, uint64_t payer) {
-    const StoredVersion& version = repairer(job).subject();
-    // The same keys of all versions, since their files move together.
-    const StoredVersion& current = repairer(payer).subject();
-    size_t begin = current.items() * rebalancer_.stripe() / rebalancer_.stripes();
-    size_t end = current.items() * (rebalancer_.stripe() + 1) / rebalancer_.stripes();
-    if (begin == end) return;
-    if (job != payer) {
-      std::tie(begin, end) = version.splitters.ranges_within(Bounds::of_range(current.splitters, begin).from,
-                                                             Bounds::of_range(current.splitters, end - 1).to);
-      ++end;
-    }
-    for (size_t item = begin; item < end; ++item) live[version.key(item)] = payer;
-  };
-  for (const auto& [name, table] : context_.records.tables()) {
-    for (const pb::Table::Version& version : table.versions())
-      add(version.job(), current_version(table).job());
-  }
-  for (const auto& [name, job] : context_.records.datasets()) {
-    for (const uint64_t load : context_.records.loads_in(job)) add(load, load);
-  }
-  return live;
-}
-
-// The current version of the job's table, if that is another one, and a live edit has made it.
-const StoredVersion* TableManager::edited_since(uint64_t job) {
-  if (!has(job) || !repairer(job).subject().is_table()) return nullptr;
-  const auto table = context_.records.tables().find(context_.records.job(job).spec().table());
-  const uint64_t current =
-      table == context_.records.tables().end() ? 0 : current_version(table->second).job();
-  if (current == 0 || current == job || !is_live_edit(context_.records.job(current))) return nullptr;
-  return &repairer(current).subject();
-}
-
-// On any version of its table.
-std::set<uint64_t> TableManager::jobs_building_on(uint64_t job) const {
-  std::set<uint64_t> jobs;
-  for (const uint64_t open : jobs_.open) {
-    const pb::JobRecord& other = context_.records.job(open);
-    if (other.base_job() != 0 && other.spec().table() == context_.records.job(job).spec().table())
-      jobs.insert(open);
-  }
-  return jobs;
-}
-
-// Live edits never end, so moves go on beside them.
-bool TableManager::bars_moves(uint64_t job) {
-  if (!has(job) || jobs_.open.contains(job)) return true;
-  if (!repairer(job).subject().is_table()) return jobs_.read.contains(job);
-  return std::ranges::any_of(jobs_building_on(job),
-                             [&](uint64_t other) { return !is_live_edit(context_.records.job(other)); });
 }
 
 void TableManager::rebalance(int64_t now_ms, bool settled) {
@@ -343,36 +286,7 @@ void TableManager::rebalance(int64_t now_ms, bool settled) {
   const bool has_jobs = now_ms - last_job_ms_ < hastened(kMoveDelayMs);
   if (!has_jobs || last_without_jobs_ms_ == 0) last_without_jobs_ms_ = now_ms;
   const bool yields = has_jobs && now_ms - last_without_jobs_ms_ < hastened(kYieldToJobsMs);
-  const size_t moves = rebalancer_.payers().size();
-  rebalancer_.advance(!yields && now_ms - disturbed_ms_ >= hastened(kMoveDelayMs) && !recording_);
-  has_work_ |= rebalancer_.payers().size() != moves;  // a move keeps files from being cleared away
-}
-
-// The current version has the links first. An older one waits while a later one is being repaired, and its
-// mirror while a later one's runs.
-void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64_t now_ms) {
-  // The loss of a node sets off a pass over every version. Those of a deep table take several turns.
-  constexpr size_t kItemsPerTurn = 100'000;
-  size_t items = 0;
-  for (const pb::Table::Version& version : table.versions() | std::views::reverse) {
-    const uint64_t job = version.job();
-    if (jobs_.open.contains(job)) continue;
-    if (repairer(job).has_missed_nodes() ||
-        (repairer(job).has_missed_files() && now_ms >= kept(job).next_scan_ms)) {
-      has_work_ = true;
-      if (std::exchange(items, items + repairer(job).items()) > kItemsPerTurn) return;
-    }
-    // The wall clock spans changes of leader, but may have been set back.
-    const int64_t age_ms = std::max(context_.host.unix_ms() - context_.records.job(job).ended_unix_ms(),
-                                    now_ms - kept(job).since_ms);
-    const bool yields = jobs_.running && age_ms < hastened(kYieldToJobsMs);
-    const RepairLevel level = std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull);
-    // An update commits only once its base is on two machines.
-    tend(kept(job),
-         jobs_.updated.contains(job) && most > RepairLevel::kReadable ? RepairLevel::kWhole : level, now_ms);
-    if (ReplicaRepairer& later = repairer(job); !later.idle())
-      most = std::min(most, later.is_repairing() ? RepairLevel::kReadable : RepairLevel::kSafe);
-  }
+  has_work_ |= balancer_.advance(!yields && now_ms - disturbed_ms_ >= hastened(kMoveDelayMs) && !recording_);
 }
 
 void TableManager::drop_old_versions() {
@@ -407,9 +321,9 @@ pb::BaseFiles TableManager::offer_dataset(const std::string& name) {
   Totals totals;
   for (const uint64_t load : loads) {
     const auto files = context_.records.get<pb::InputFiles>("files", load);
-    if (!files || repairer(load).health().unreadable > 0) return {};
+    if (!files || version(load).health().unreadable > 0) return {};
     offer.mutable_files()->MergeFrom(*files);
-    totals += repairer(load).subject().totals();
+    totals += version(load).subject().totals();
   }
   *offer.mutable_files()->mutable_input()->mutable_totals() = to_message(totals);
   offer.set_job(loads.back());
@@ -425,48 +339,30 @@ void TableManager::check_version(uint64_t job) const {
 uint64_t TableManager::choose_base(const pb::JobSpec& spec) {
   const uint64_t job = current_version(context_.records.table_or_empty(spec.table())).job();
   if (job == 0 || spec.merge()) return job;
-  ReplicaRepairer& base = repairer(job);
+  KeptVersion& base = version(job);
   const bool would_mirror_it = spec.mirror() == pb::MIRROR_NEVER && !base.mirrored();
   return spec.from_scratch() || would_mirror_it || base.health().unreadable > 0 ? 0 : job;
 }
 
 uint64_t TableManager::keys_of(const pb::Table& table) {
-  return table.versions().empty() ? 0 : repairer(current_version(table).job()).subject().totals().keys;
+  return table.versions().empty() ? 0 : version(current_version(table).job()).subject().totals().keys;
 }
 
-void TableManager::tend(Kept& entry, RepairLevel effort, int64_t now_ms) {
-  const uint64_t job = entry.repairer.subject().record.id();
-  // An idle repairer answers any change of its files with a pass over them all, at some microseconds each.
-  // Moves and deletions bring changes by the thousand.
-  if (const uint64_t files_version = entry.repairer.subject().files_version();
-      entry.repairer.idle() && !entry.repairer.has_queued() && files_version != entry.files_version) {
-    if (now_ms < entry.next_scan_ms) {
-      has_work_ = true;
-      return;
-    }
-    entry.files_version = files_version;
-    entry.next_scan_ms = now_ms + static_cast<int64_t>(entry.repairer.items() / 8);
-  }
-  for (NodeCommand& command : entry.repairer.advance(effort, work_beside(entry.repairer.subject()))) {
-    if (entry.repairer.subject().is_table()) busy_versions_.insert(job);
-    entry.recount_due = true;
-    context_.registry.run(job, std::move(command), entry.scope, "copy_failed");
-  }
-  has_work_ |= !entry.repairer.at_rest();
-  is_repairing_ |= !entry.repairer.idle();
-  if (!entry.repairer.idle()) return;
-  const std::vector<PlacedFile> garbage = entry.repairer.take_garbage(rebalancer_.in_transit());
+void TableManager::tidy(Kept& entry) {
+  const uint64_t job = entry.version.job();
+  if (entry.version.effort == Effort::kNone || entry.version.copying > 0) return;
+  const std::vector<PlacedFile> garbage = entry.version.table().take_garbage(entry.version);
   remove(job, garbage);
   name_lost_files(entry);
-  if (entry.repairer.subject().is_upload) return;  // its job counts the bytes
-  const bool newly_mirrored = !entry.mirror_recorded && entry.repairer.mirrored();
+  if (entry.version.subject().is_upload) return;  // its job counts the bytes
+  const bool newly_mirrored = !entry.mirror_recorded && entry.version.mirrored();
   if (!newly_mirrored && !entry.recount_due) {
     if (!garbage.empty()) store_deletions(context_, job, garbage);
     return;
   }
   has_work_ = true;
   // A count could miss the bytes of any call that is still open.
-  const bool is_quiet = rebalancer_.at_rest() && !entry.repairer.is_checking();
+  const bool is_quiet = balancer_.at_rest() && !entry.version.table().is_checking(entry.version);
   if (recording_ || !(newly_mirrored || is_quiet)) return;
   recording_ = true;
   entry.recount_due = !is_quiet;
@@ -481,17 +377,17 @@ void TableManager::tend(Kept& entry, RepairLevel effort, int64_t now_ms) {
 // A file that was gone when its node started is in no other log.
 void TableManager::name_lost_files(Kept& entry) {
   if (!context_.registry.complete()) return;
-  const uint64_t lost = entry.repairer.health().unreadable;
+  const uint64_t lost = entry.version.health().unreadable;
   if (std::exchange(entry.lost_items, lost) >= lost) return;
   // Nobody needs to restore a version that only a reader still holds.
-  if (const pb::JobRecord& job = entry.repairer.subject().record; entry.repairer.subject().is_table() &&
-                                                                  !jobs_.read.contains(job.id()) &&
-                                                                  !is_kept_version(context_.records, job))
+  if (const pb::JobRecord& job = entry.version.subject().record; entry.version.subject().is_table() &&
+                                                                 !jobs_.read.contains(job.id()) &&
+                                                                 !is_kept_version(context_.records, job))
     return;
-  for (size_t item = 0; item < entry.repairer.items(); ++item) {
-    if (entry.repairer.assess(item).safety != Safety::kLost) continue;
+  for (const auto& [item, grade] : entry.version.flaws()) {
+    if (grade.safety != Safety::kLost) continue;
     context_.host.log("file_lost", "no node has a sound {}; put it back from a backup",
-                      describe(entry.repairer.subject().file(item)));
+                      describe(entry.version.subject().file(item)));
   }
 }
 
@@ -499,7 +395,7 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
   const pb::JobRecord& record = context_.records.job(job);
   const int64_t age_ms = std::max<int64_t>(1, context_.host.unix_ms() - record.submitted_unix_ms());
   // Telling nodes that the job is over calls off its tasks, and so would stop the copies under way.
-  const bool job_over = kept(job).repairer.idle() && rebalancer_.at_rest();
+  const bool job_over = version(job).copying == 0 && balancer_.at_rest();
   const Charge charge{job, record.has_spec() ? Counter::kMirror : Counter::kLoad, true};
   const std::vector<NodeId> asked = context_.registry.nodes_up();
   const auto open = open_counts_.insert(job);
@@ -522,7 +418,8 @@ bool TableManager::is_tidying(uint64_t job) const {
   const auto found = kept_.find(job);
   if (found == kept_.end() || !found->second.mirror_recorded) return false;
   const Kept& entry = found->second;
-  return recording_ || entry.recount_due || entry.repairer.is_checking() || !entry.repairer.at_rest();
+  return has_uncounted_copies(job) || entry.version.is_untidy ||
+         entry.version.table().is_checking(entry.version);
 }
 
 pb::MirrorState TableManager::mirror_state(const pb::JobRecord& job) {
@@ -539,11 +436,14 @@ pb::MirrorState TableManager::mirror_state(const pb::JobRecord& job) {
 }
 
 // Files of a job that the catalogue has never heard of stay: a lost catalogue must not take the data along.
-void TableManager::clear_away(const std::set<uint64_t>& needed) {
+void TableManager::clear_away(const Wishes& needed) {
   const auto dead = [&](uint64_t job) {
     return !needed.contains(job) && context_.records.jobs().contains(job);
   };
-  std::erase_if(kept_, [&](const auto& entry) { return dead(entry.first); });
+  std::erase_if(kept_, [&](const auto& entry) {
+    if (dead(entry.first)) reconcilers_.remove(entry.second.version);
+    return dead(entry.first);
+  });
   std::erase_if(was_mirrored_,
                 [&](const auto& entry) { return !context_.records.jobs().contains(entry.first); });
 
@@ -560,7 +460,7 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   std::set<uint64_t> layers;
   for (const uint64_t job : context_.records.jobs_with("manifest")) {
     if (dead(job)) continue;
-    for (const Manifest::Layer& layer : repairer(job).subject().manifest.layers()) layers.insert(layer.job);
+    for (const Manifest::Layer& layer : version(job).subject().manifest.layers()) layers.insert(layer.job);
   }
   keep_needed_layers(context_.records, layers, dead, change);
   Ids reported = context_.records.jobs_with("report");
@@ -590,34 +490,51 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
 // Those whose segments are named by a live version that has ranges at risk.
 std::set<uint64_t> TableManager::jobs_shared_at_risk() {
   std::set<uint64_t> jobs;
-  for (const uint64_t version : live_versions_) {
-    if (repairer(version).health().at_risk == 0) continue;
-    for (const uint64_t job : repairer(version).subject().files | std::views::keys) jobs.insert(job);
+  for (auto& [job, entry] : kept_) {
+    if (entry.version.health().at_risk == 0 || !entry.version.subject().is_table()) continue;
+    for (const uint64_t maker : entry.version.subject().files | std::views::keys) jobs.insert(maker);
   }
   return jobs;
 }
 
+void TableManager::note_loose(const FileKey& file) {
+  const auto [job, kind, id, serial] = file;
+  const auto found = unswept_.find(job);
+  if (found == unswept_.end()) return;
+  if (kind == pb::KIND_SEGMENT) found->second.segments.insert(id);
+  found->second.is_all |= kind != pb::KIND_SEGMENT;
+}
+
 // A dead job's segment stays while a live version names it. One that is only a parent of such a segment is
-// kept by its node.
-void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dead) {
-  if (Ids live = context_.records.jobs_with("manifest"); live != live_versions_) {
-    live_versions_ = std::move(live);
-    shared_segments_.clear();
-    swept_.clear();
-    for (const uint64_t job : live_versions_) {
-      const StoredVersion& version = repairer(job).subject();
-      if (version.files.size() == 1) continue;  // all are its own
-      for (int range = 0; range < version.manifest.ranges_size(); ++range) {
-        const pb::Manifest::Range& line = version.range(range);
-        if (line.job() != 0) shared_segments_[line.job()].insert(line.attempt());
-      }
-    }
+// kept by its node. Files that were set aside, or that an old disk has brought back, may be the last copy of
+// a segment that is at risk.
+std::vector<PlacedFile> TableManager::take_dead_files(uint64_t job, bool is_at_risk) {
+  const Unswept due = std::exchange(unswept_.at(job), {.is_all = false});
+  const JobFiles& held = context_.files.of_job(job);
+  std::vector<PlacedFile> files = due.is_all ? list_files(job, held) : std::vector<PlacedFile>();
+  for (const uint64_t id : due.is_all ? Ids() : Ids(due.segments.begin(), due.segments.end())) {
+    for (const NodeId node : held.holders(pb::KIND_SEGMENT, id))
+      files.push_back({node, file_name(job, pb::KIND_SEGMENT, id)});
   }
+  const auto table = reconcilers_.of({job, pb::KIND_SEGMENT, 0, 0});
+  std::erase_if(files, [&](const PlacedFile& file) {
+    const FileKey key = to_key(file.name);
+    const bool is_segment = file.name.kind() == pb::KIND_SEGMENT;
+    const bool must_wait = is_segment ? table && table->is_carried(key) : is_at_risk;
+    if (must_wait) note_loose(key);
+    return must_wait || (is_segment && table && table->is_live(key));
+  });
+  return files;
+}
+
+void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dead) {
+  for (const uint64_t job : context_.records.jobs_with("manifest"))
+    invariant(has(job), "every version is in its reconciler before a file is called dead");
   Ids jobs;
   for (const auto& [job, files] : context_.files.jobs()) {
     if (!is_dead(job)) continue;
-    const uint64_t version = files.version + context_.world.version;
-    if (std::exchange(swept_[job], version) != version || files.count == 0) jobs.push_back(job);
+    if (const Unswept& due = unswept_[job]; due.is_all || !due.segments.empty() || files.count == 0)
+      jobs.push_back(job);
   }
   // A small merge replaces segments of many jobs. One of them pays for all, so that a node gets one call.
   std::map<uint64_t, std::vector<PlacedFile>> by_payer;
@@ -629,24 +546,9 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
               "only an ended job's files are cleared away");
     if (std::ranges::any_of(losses | std::views::values, [&](const pb::JobRecord* lost) {
           return may_rest_on(*lost, context_.records.job(job));
-        })) {
-      swept_.erase(job);
+        }))
       continue;
-    }
-    std::vector<PlacedFile> garbage = list_files(job, context_.files.of_job(job));
-    // Files that were set aside, or that an old disk has brought back, may be the last copy of a segment that
-    // a live version names.
-    const bool at_risk = shared_at_risk.contains(job);
-    if (at_risk) swept_.erase(job);
-    const auto shared = shared_segments_.find(job);
-    std::erase_if(garbage, [&](const PlacedFile& file) {
-      if (file.name.kind() != pb::KIND_SEGMENT) return at_risk;
-      if (rebalancer_.in_transit().contains(to_key(file.name))) {
-        swept_.erase(job);
-        return true;
-      }
-      return shared != shared_segments_.end() && shared->second.contains(file.name.id());
-    });
+    std::vector<PlacedFile> garbage = take_dead_files(job, shared_at_risk.contains(job));
     if (garbage.empty()) continue;
     const bool made_version = clearing_charge(context_.records.job(job)).counter == Counter::kMirror;
     if (made_version && payer == 0) payer = job;
@@ -655,11 +557,17 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
   for (const auto& [job, garbage] : by_payer) {
     remove(job, garbage);
     store_deletions(context_, job, garbage);
+    // The guard keeps layers until the ranges above them are repaired.
+    for (const auto& [node, name] : garbage) {
+      if (context_.world.up(node) && context_.files.files(node).contains(to_key(name)))
+        note_loose(to_key(name));
+    }
   }
   for (const uint64_t job : jobs) {
-    if (!shared_segments_.contains(job)) context_.files.forget_if_empty(job);
-    // Files that arrive late start a new count, which could match the old one.
-    if (!context_.files.jobs().contains(job)) swept_.erase(job);
+    if (context_.files.of_job(job).count > 0 || reconcilers_.names(job)) continue;
+    context_.files.forget_if_empty(job);
+    reconcilers_.forget(job);
+    unswept_.erase(job);
   }
 }
 

@@ -5,9 +5,8 @@
 #include <memory>
 #include <set>
 
+#include "job/copies/balancer.h"
 #include "job/copies/layer_salvage.h"
-#include "job/copies/rebalancer.h"
-#include "job/copies/replica_repairer.h"
 #include "leader/context.h"
 #include "leader/tables/inherited_pins.h"
 #include "leader/tables/manifests.h"
@@ -42,18 +41,16 @@ class TableManager {
   }
   bool pinned(uint64_t job) const { return pins_.holds(job); }
   // Throws kMissing if the version is gone.
-  ReplicaRepairer& repairer(uint64_t job) { return kept(job).repairer; }
+  KeptVersion& version(uint64_t job) { return kept(job).version; }
   // An append waits for a second copy of this range of the job's version.
-  void hurry(uint64_t job, size_t range) { has_work_ |= repairer(job).hurry(range); }
-  NodeId heir_of(NodeId holder, const pb::FileName& segment) const {
-    return rebalancer_.heir_of(holder, segment);
-  }
+  void hurry(uint64_t job, size_t range) { has_work_ |= version(job).table().hurry(version(job), range); }
+  NodeId heir_of(NodeId holder, const pb::FileName& segment) const;
   // What the version can spare at once.
   void remove_garbage(uint64_t job, Charge charge);
   void check_version(uint64_t job) const;  // throws kMissing unless the job's is kept
   bool has(uint64_t job) const { return kept_.contains(job); }
   // What this open job was given, and will need: its upload and lists, its datasets and its base.
-  std::vector<ReplicaRepairer*> inputs_of(const pb::JobRecord& job);
+  std::vector<KeptVersion*> inputs_of(const pb::JobRecord& job);
   pb::MirrorState mirror_state(const pb::JobRecord& job);
   // The job whose version a job with this spec would build on now; 0 for none.
   uint64_t choose_base(const pb::JobSpec& spec);
@@ -74,44 +71,53 @@ class TableManager {
 
  private:
   struct Kept {
-    ReplicaRepairer repairer;
+    KeptVersion& version;
     bool mirror_recorded = false;
     bool recount_due = false;
-    uint64_t files_version = 0;  // when it was last tended while idle
-    int64_t next_scan_ms = 0;
     uint64_t lost_items = 0;  // that the log has named
-    Scope scope{};
     int64_t since_ms = 0;
+  };
+  struct Wish {
+    Effort effort = Effort::kNone;
+    size_t rank = SIZE_MAX;
+    bool is_named = false;
+  };
+  using Wishes = std::map<uint64_t, Wish>;  // for each job whose files are needed
+  // The files of a dead job that have yet to be looked at.
+  struct Unswept {
+    bool is_all = true;
+    boost::unordered_flat_set<uint64_t> segments;
   };
   Kept& kept(uint64_t job);
   bool is_stored(uint64_t job) const;
   Kept* upload(uint64_t job);  // null unless the job is waiting or running, and has one
   void remove(uint64_t job, const std::vector<PlacedFile>& files);
   std::vector<PlacedFile> allowed_of(const std::vector<PlacedFile>& files);
-  void tend(Kept& entry, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
+  void run(uint64_t job, NodeCommand command);
+  void tidy(Kept& entry);
   void name_lost_files(Kept& entry);
   // The tables that have a range which cannot be read, each with the job of its latest such version.
   using Losses = std::map<std::string, const pb::JobRecord*>;
   Losses tables_with_losses();
   void salvage_layers();
-  void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
+  Wishes find_wishes(int64_t now_ms, bool settled);
+  void find_users();
   void tend_all(int64_t now_ms, bool settled);
   void rebalance(int64_t now_ms, bool settled);
-  LiveFiles live_files();
-  const StoredVersion* edited_since(uint64_t job);
-  std::set<uint64_t> jobs_building_on(uint64_t job) const;
-  bool bars_moves(uint64_t job);
   void drop_old_versions();
-  void clear_away(const std::set<uint64_t>& needed);
+  void clear_away(const Wishes& needed);
   std::set<uint64_t> jobs_shared_at_risk();
-  ReplicaRepairer::Underway work_beside(const StoredVersion& version);
-  void finish_shared_work(std::set<uint64_t>& needed, int64_t now_ms);
+  void note_loose(const FileKey& file);
+  std::vector<PlacedFile> take_dead_files(uint64_t job, bool is_at_risk);
   void delete_dead_files(const std::function<bool(uint64_t)>& is_dead);
 
   LeaderContext& context_;
+  // For each dead job that has files. Only those are looked at again that something has happened to.
+  std::unordered_map<uint64_t, Unswept> unswept_;
+  Reconcilers reconcilers_;
+  Balancer balancer_{context_.world, context_.files, reconcilers_};
   std::map<uint64_t, Kept> kept_;
   std::map<uint64_t, Kept> uploads_;
-  std::set<uint64_t> busy_versions_;  // that have begun copies or checks, and not yet ended them all
   SharedLayers layers_;
   Pins pins_;
   InheritedPins inherited_pins_{context_.records, pins_};
@@ -125,16 +131,11 @@ class TableManager {
   bool is_repairing_ = false;
   int64_t tended_ms_ = 0;
   int64_t rest_until_ms_ = 0;
-  Rebalancer rebalancer_;
   LayerSalvage salvage_{context_.world, context_.files};
   Scope scope_;
   int64_t disturbed_ms_ = 0;  // when a repair or a change of nodes last kept copies from moving
   int64_t last_job_ms_ = 0;
   int64_t last_without_jobs_ms_ = 0;
-  Ids live_versions_;
-  // The attempts that those have taken over, by job.
-  std::unordered_map<uint64_t, boost::unordered_flat_set<uint64_t>> shared_segments_;
-  std::map<uint64_t, uint64_t> swept_;  // for each dead job that has files, their version when last looked at
   int64_t next_clearing_ms_ = 0;
   std::multiset<uint64_t> open_counts_;  // their jobs
   bool recording_ = false;               // one table at a time, since each calls every node

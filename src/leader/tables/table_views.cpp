@@ -23,20 +23,20 @@ uint64_t stored_bytes(LeaderContext& context, const StoredVersion& version) {
   return bytes;
 }
 
-pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, const std::string& name,
+pb::TableSummary summarize(LeaderContext& context, KeptVersion& kept, const std::string& name,
                            uint64_t version = 0) {
-  const StoredVersion& subject = repairer.subject();
+  const StoredVersion& subject = kept.subject();
   pb::TableSummary summary;
   summary.set_parts(subject.manifest.sums().parts);
   summary.set_version(version);
   summary.set_name(name);
   summary.set_job(subject.record.id());
   *summary.mutable_totals() = to_message(subject.sum);
-  summary.set_mirrored(repairer.mirrored());
-  if (context.world.copy_sets.has_racks()) summary.set_rack_safe(repairer.health().not_apart == 0);
-  summary.set_ranges_at_risk(repairer.health().at_risk);
-  summary.set_ranges_unreadable(repairer.health().unreadable);
-  *summary.mutable_refusal() = repairer.refusal();
+  summary.set_mirrored(kept.mirrored());
+  if (context.world.copy_sets.has_racks()) summary.set_rack_safe(kept.health().not_apart == 0);
+  summary.set_ranges_at_risk(kept.health().at_risk);
+  summary.set_ranges_unreadable(kept.health().unreadable);
+  *summary.mutable_refusal() = kept.refusal();
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
   summary.set_stored_bytes(stored_bytes(context, subject));
   summary.set_takedowns(hash_of_takedowns_since(context.records, subject.record));
@@ -45,10 +45,10 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
 
 pb::TableSummary summarize_dataset(LeaderContext& context, TableManager& tables, uint64_t job,
                                    const std::string& name) {
-  pb::TableSummary all = summarize(context, tables.repairer(job), name);
+  pb::TableSummary all = summarize(context, tables.version(job), name);
   Totals totals = to_totals(all.totals());
   for (const uint64_t load : context.records.job(job).earlier_loads()) {
-    const pb::TableSummary one = summarize(context, tables.repairer(load), name);
+    const pb::TableSummary one = summarize(context, tables.version(load), name);
     totals += to_totals(one.totals());
     all.set_mirrored(all.mirrored() && one.mirrored());
     if (all.has_rack_safe()) all.set_rack_safe(all.rack_safe() && one.rack_safe());
@@ -67,8 +67,8 @@ const pb::Manifest::Range& range_of(const StoredVersion& table, uint32_t number)
   return table.manifest.ranges(static_cast<int>(number));
 }
 
-void place(LeaderContext& context, ReplicaRepairer& repairer, pb::RangeView& view) {
-  const Safety safety = repairer.assess(view.range()).safety;
+void place(LeaderContext& context, KeptVersion& kept, pb::RangeView& view) {
+  const Safety safety = kept.assess(view.range()).safety;
   view.set_unreadable(safety == Safety::kLost);
   view.set_at_risk(safety >= Safety::kExposed);
   const auto& attempts = context.files.of_job(view.segment().job()).attempts;
@@ -84,9 +84,8 @@ void place(LeaderContext& context, ReplicaRepairer& repairer, pb::RangeView& vie
   }
 }
 
-VersionView view_of(LeaderContext& context, ReplicaRepairer& repairer) {
-  return {repairer.subject(), [&](pb::RangeView& view) { place(context, repairer, view); },
-          context.world.version};
+VersionView view_of(LeaderContext& context, KeptVersion& kept) {
+  return {kept.subject(), [&](pb::RangeView& view) { place(context, kept, view); }, context.world.version};
 }
 
 }  // namespace
@@ -100,18 +99,18 @@ pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
   for (const auto& [name, table] : context.records.tables()) {
     const pb::Table::Version current = current_version(table);
     pb::TableSummary& summary = *list.add_tables() =
-        summarize(context, tables.repairer(current.job()), name, current.number());
+        summarize(context, tables.version(current.job()), name, current.number());
     for (const pb::Table::Version& version : table.versions()) {
       if (version.number() != current.number())
         *summary.add_other_versions() =
-            summarize(context, tables.repairer(version.job()), name, version.number());
+            summarize(context, tables.version(version.job()), name, version.number());
     }
   }
   for (const auto& [name, job] : context.records.datasets())
     *list.add_datasets() = summarize_dataset(context, tables, job, name);
   for (const auto& [job, record] : context.records.jobs()) {
     if (record.state() > pb::JOB_RUNNING) continue;
-    for (ReplicaRepairer* input : tables.inputs_of(record)) {
+    for (KeptVersion* input : tables.inputs_of(record)) {
       pb::TableSummary& summary = *list.add_job_inputs();
       summary.set_job(job);
       summary.set_ranges_at_risk(input->health().at_risk);
@@ -145,7 +144,7 @@ pb::VersionList list_versions(LeaderContext& context, TableManager& tables, cons
   for (const pb::Table::Version& version : table.versions()) jobs[version.number()] = version.job();
   pb::VersionList list;
   for (const auto [number, job] : jobs)
-    *list.add_versions() = summarize(context, tables.repairer(job), name, number);
+    *list.add_versions() = summarize(context, tables.version(job), name, number);
   list.set_current(current_version(table).number());
   list.set_keep(table.keep());
   return list;
@@ -161,13 +160,13 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   }
   const pb::Table::Version version = version_named(context.records, request);
   const uint64_t job = version.job();
-  ReplicaRepairer& repairer = tables.repairer(job);
+  KeptVersion& kept = tables.version(job);
   pb::TableView view =
-      view_of(context, repairer).open(request, version.number(), context.records, context.hidden, known);
+      view_of(context, kept).open(request, version.number(), context.records, context.hidden, known);
   if (request.has_held_outline()) return view;
   tables.pin(job, request.reader());
-  *view.mutable_summary() = summarize(context, repairer, view.summary().name(), version.number());
-  if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
+  *view.mutable_summary() = summarize(context, kept, view.summary().name(), version.number());
+  if (request.has_bounds() || request.has_part() || kept.mirrored()) return view;
   for (const auto& [node, name] : list_files(job, context.files.of_job(job))) {
     if (!context.world.up(node) || (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY))
       continue;
@@ -190,16 +189,16 @@ pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job) {
 }
 
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
-  return view_of(context, tables.repairer(request.job())).range(request.range());
+  return view_of(context, tables.version(request.job())).range(request.range());
 }
 
 pb::TableView view_group(LeaderContext& context, TableManager& tables, const pb::OpenGroup& request) {
-  return view_of(context, tables.repairer(request.job())).group(request.number());
+  return view_of(context, tables.version(request.job())).group(request.number());
 }
 
 // Readers ask before the leader knows of a loss, so recovery files stand in for every source that they can.
 pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
-  const StoredVersion& table = tables.repairer(request.job()).subject();
+  const StoredVersion& table = tables.version(request.job()).subject();
   if (range_of(table, request.range()).job() != 0) fail(Fault::kMissing, "that range has no spread copy");
   const uint64_t attempt = table.range(request.range()).attempt();
   const JobFiles& files = context.files.of_job(request.job());

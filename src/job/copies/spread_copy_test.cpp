@@ -1,10 +1,10 @@
-#include "job/copies/replica_repairer.h"
+#include "job/copies/spread_copy.h"
 
 #include <gtest/gtest.h>
 
 #include "catalog/config/cluster_file.h"
 #include "job/copies/deletion_guard.h"
-#include "job/file_index.h"
+#include "job/copies/reconcilers.h"
 #include "protocol/disk_refusal.h"
 
 namespace prefixsort {
@@ -17,9 +17,9 @@ constexpr NodeId kOwner = 0;
 constexpr NodeId kRecoveryHolder = 1;
 
 // One spread range. Nodes obey at once, and a full one fails all that would write to its disk.
-class ReplicaRepairerTest : public testing::Test {
+class SpreadCopyTest : public testing::Test {
  protected:
-  ReplicaRepairerTest() {
+  SpreadCopyTest() {
     ClusterFile cluster;
     Ids sources;
     for (NodeId node = 0; node < kNodes; ++node) {
@@ -44,8 +44,16 @@ class ReplicaRepairerTest : public testing::Test {
     lines->add_ranges()->set_attempt(kAttempt);
     lines->mutable_ranges(0)->set_parts(1);
     version.manifest.add({kJob, lines});
-    repairer_.emplace(version, world_, index_.of_job(kJob));
+    kept_ = &tables_.add(version);
   }
+
+  std::vector<NodeCommand> advance(Effort effort) {
+    kept_->table().set_effort(*kept_, effort, 0, true);
+    std::vector<NodeCommand> commands;
+    for (Reconciler::Order& order : tables_.advance()) commands.push_back(std::move(order.command));
+    return commands;
+  }
+  std::vector<PlacedFile> take_garbage() { return kept_->table().take_garbage(*kept_); }
 
   static pb::FileInfo run_of(NodeId node) {
     pb::FileInfo info;
@@ -78,19 +86,19 @@ class ReplicaRepairerTest : public testing::Test {
   Safety after_a_minute() {
     for (int steps = 0; steps < 600; ++steps) {
       world_.now_ms += 100;
-      for (const NodeCommand& command : repairer_->advance(ReplicaRepairer::RepairLevel::kFull)) {
+      for (const NodeCommand& command : advance(Effort::kFull)) {
         Outcome outcome;
         if (!obey(command)) outcome = {.error = Error(Fault::kDisk, "no room"), .culprit = command.target};
         command.settled(outcome);
       }
     }
-    return repairer_->assess(0).safety;
+    return kept_->assess(0).safety;
   }
 
   // Returns how many commands there were.
   int refuse_after(int64_t ms) {
     world_.now_ms += 100;
-    const std::vector<NodeCommand> commands = repairer_->advance(ReplicaRepairer::RepairLevel::kWhole);
+    const std::vector<NodeCommand> commands = advance(Effort::kWhole);
     for (const NodeCommand& command : commands) {
       world_.now_ms += ms;
       command.settled({.error = Error(Fault::kDisk, "no room"), .culprit = command.target});
@@ -107,12 +115,13 @@ class ReplicaRepairerTest : public testing::Test {
   FileIndex index_;
   pb::FileInfo segment_;
   pb::FileInfo recovery_;
-  std::optional<ReplicaRepairer> repairer_;
+  Reconcilers tables_{world_, index_, 2, [](const FileKey&) {}};
+  KeptVersion* kept_ = nullptr;
   NodeId full_ = kNodes;
   NodeId unreadable_ = kNodes;
 };
 
-TEST_F(ReplicaRepairerTest, ARunThatComesBackRestoresItsRange) {
+TEST_F(SpreadCopyTest, ARunThatComesBackRestoresItsRange) {
   index_.remove(kOwner, segment_.name());
   index_.remove(3, run_of(3).name());
   ASSERT_EQ(after_a_minute(), Safety::kLost);
@@ -120,139 +129,76 @@ TEST_F(ReplicaRepairerTest, ARunThatComesBackRestoresItsRange) {
   EXPECT_LE(after_a_minute(), Safety::kSpread);
 }
 
-TEST_F(ReplicaRepairerTest, VersionsShareTheirCopiesAndAHurriedOneGoesBesideThem) {
-  constexpr size_t kRanges = 8;
-  const auto lines = std::make_shared<pb::Manifest>();
-  const auto splitters = std::make_shared<KeyList>();
-  for (uint64_t attempt = 100; attempt < 100 + kRanges; ++attempt) {
-    if (attempt > 100) splitters->add(std::to_string(attempt), 0);
-    pb::Manifest::Range& line = *lines->add_ranges();
-    line.set_job(kJob);
-    line.set_attempt(attempt);
-    line.set_parts(1);
-    segment_.mutable_name()->set_id(attempt);
-    index_.add(kOwner, segment_);
-  }
-  const auto version_of = [&](uint64_t job) {
-    StoredVersion version{.shared_splitters = splitters, .files = {{kJob, &index_.of_job(kJob)}}};
-    version.record.set_id(job);
-    version.record.mutable_spec();
-    version.record.set_is_append(true);
-    version.manifest.add({job, lines});
-    return version;
-  };
-  constexpr auto kSafe = ReplicaRepairer::RepairLevel::kSafe;
-  ReplicaRepairer replaced(version_of(kJob + 1), world_, index_.of_job(kJob + 1));
-  ReplicaRepairer current(version_of(kJob + 2), world_, index_.of_job(kJob + 2));
-  const std::vector<NodeCommand> begun = replaced.advance(kSafe);
-  const auto go_on = [&] {
-    ReplicaRepairer::Underway underway;
-    replaced.add_shared_work(current.subject(), underway);
-    Ids copied;
-    for (const NodeCommand& command : current.advance(kSafe, underway))
-      copied.push_back(command.request.copy_file().name().id());
-    return copied;
-  };
-  ASSERT_EQ(begun.size(), 3U);
-  EXPECT_EQ(go_on(), Ids());
-  current.hurry(begun.front().request.copy_file().name().id() - 100);
-  EXPECT_EQ(go_on(), Ids());
-  current.hurry(4);
-  EXPECT_EQ(go_on(), Ids{104});
-}
-
-TEST_F(ReplicaRepairerTest, ALaterVersionFollowsTheCopiesOfASegmentThatItShares) {
-  const NodeId partner = world_.copy_sets.partners(kOwner).front();
-  index_.add(partner, segment_);
-  StoredVersion version{.files = {{kJob, &index_.of_job(kJob)}}};
-  version.record.set_id(kJob + 1);
-  version.record.mutable_spec();
-  const auto lines = std::make_shared<pb::Manifest>(*repairer_->subject().manifest.layers().front().lines);
-  lines->mutable_ranges(0)->set_job(kJob);
-  version.manifest.add({kJob, lines});
-  repairer_.emplace(version, world_, index_.of_job(kJob + 1));
-  EXPECT_TRUE(repairer_->mirrored());
-
-  index_.remove(partner, segment_.name());
-  EXPECT_EQ(repairer_->health().at_risk, 1);
-  EXPECT_EQ(after_a_minute(), Safety::kMirrored);
-  EXPECT_TRUE(repairer_->mirrored());
-
-  lose(kOwner);
-  EXPECT_EQ(repairer_->health().at_risk, 1);
-  EXPECT_EQ(after_a_minute(), Safety::kMirrored);
-}
-
-TEST_F(ReplicaRepairerTest, AnOwnerWithNoRoomForARecoveryFileSendsTheSegment) {
+TEST_F(SpreadCopyTest, AnOwnerWithNoRoomForARecoveryFileSendsTheSegment) {
   full_ = kOwner;
   lose(3);
   EXPECT_EQ(after_a_minute(), Safety::kMirrored);
 }
 
-TEST_F(ReplicaRepairerTest, ARangeIsRebuiltElsewhereIfItsRecoveryFileIsOnAFullDisk) {
+TEST_F(SpreadCopyTest, ARangeIsRebuiltElsewhereIfItsRecoveryFileIsOnAFullDisk) {
   full_ = kRecoveryHolder;
   lose(kOwner);
   EXPECT_LE(after_a_minute(), Safety::kSpread);
 }
 
-TEST_F(ReplicaRepairerTest, ACopyThatMayYetArriveEndsNoWait) {
+TEST_F(SpreadCopyTest, ACopyThatMayYetArriveEndsNoWait) {
   for (int refused = 0; refused < 30;) refused += refuse_after(0);
-  ASSERT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 1000));
+  ASSERT_TRUE(has_lasted(kept_->refusal(), world_.now_ms, 1000));
   const int64_t began_ms = world_.now_ms += 10'000;
-  ASSERT_EQ(repairer_->advance(ReplicaRepairer::RepairLevel::kWhole).size(), 1);
+  ASSERT_EQ(advance(Effort::kWhole).size(), 1);
   world_.now_ms += 600'000;
-  EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms - began_ms, 1000));
-  EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
+  EXPECT_FALSE(has_lasted(kept_->refusal(), world_.now_ms - began_ms, 1000));
+  EXPECT_FALSE(has_lasted(kept_->refusal(), world_.now_ms, 30'000));
 }
 
-TEST_F(ReplicaRepairerTest, OneLateRefusalEndsNoWait) {
+TEST_F(SpreadCopyTest, OneLateRefusalEndsNoWait) {
   ASSERT_EQ(refuse_after(600'000), 1);
-  EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
+  EXPECT_FALSE(has_lasted(kept_->refusal(), world_.now_ms, 30'000));
 }
 
-TEST_F(ReplicaRepairerTest, ACopyThatGetsADisksLastRoomRestartsNoWait) {
+TEST_F(SpreadCopyTest, ACopyThatGetsADisksLastRoomRestartsNoWait) {
   while (world_.now_ms < 60'000) refuse_after(0);
   world_.now_ms += 10'000;
-  const std::vector<NodeCommand> copies = repairer_->advance(ReplicaRepairer::RepairLevel::kWhole);
+  const std::vector<NodeCommand> copies = advance(Effort::kWhole);
   ASSERT_EQ(copies.size(), 1);
   copies[0].settled({});
-  EXPECT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
+  EXPECT_TRUE(has_lasted(kept_->refusal(), world_.now_ms, 30'000));
 }
 
-TEST_F(ReplicaRepairerTest, AWaitEndsHoweverLongEachRefusalTakes) {
+TEST_F(SpreadCopyTest, AWaitEndsHoweverLongEachRefusalTakes) {
   for (int64_t copy_ms = 100; world_.now_ms < 60'000;) copy_ms <<= 2 * refuse_after(copy_ms);
-  EXPECT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
-  EXPECT_EQ(repairer_->refusal().error(), "no room");
+  EXPECT_TRUE(has_lasted(kept_->refusal(), world_.now_ms, 30'000));
+  EXPECT_EQ(kept_->refusal().error(), "no room");
 }
 
-TEST_F(ReplicaRepairerTest, TheSpreadCopyStaysUntilTheMirrorsSenderHasReadItsDisk) {
-  const auto advance = [&] { return repairer_->advance(ReplicaRepairer::RepairLevel::kWhole); };
-  for (const NodeCommand& copy : advance()) {
+TEST_F(SpreadCopyTest, TheSpreadCopyStaysUntilTheMirrorsSenderHasReadItsDisk) {
+  for (const NodeCommand& copy : advance(Effort::kWhole)) {
     ASSERT_TRUE(obey(copy));
     copy.settled({});
   }
-  ASSERT_TRUE(repairer_->mirrored());
-  EXPECT_TRUE(repairer_->take_garbage().empty());
-  const std::vector<NodeCommand> checks = advance();
+  ASSERT_TRUE(kept_->mirrored());
+  EXPECT_TRUE(take_garbage().empty());
+  const std::vector<NodeCommand> checks = advance(Effort::kWhole);
   ASSERT_EQ(checks.size(), 1);
   EXPECT_EQ(checks[0].node, kOwner);
   checks[0].settled({});
-  advance();
-  EXPECT_FALSE(repairer_->take_garbage().empty());
+  advance(Effort::kWhole);
+  EXPECT_FALSE(take_garbage().empty());
 }
 
-TEST_F(ReplicaRepairerTest, ADrainedNodeSendsTheCopyThatItsPartnerCannot) {
+TEST_F(SpreadCopyTest, ADrainedNodeSendsTheCopyThatItsPartnerCannot) {
   index_.add(4, segment_);
   for (NodeId node = 0; node < kNodes; ++node) index_.remove(node, run_of(node).name());
   world_.nodes[4].drained = true;
+  ++world_.version;
   unreadable_ = kOwner;
   EXPECT_EQ(after_a_minute(), Safety::kMirrored);
 }
 
-TEST_F(ReplicaRepairerTest, TheGuardLetsNoDeletionEndangerARange) {
+TEST_F(SpreadCopyTest, TheGuardLetsNoDeletionEndangerARange) {
   const auto count_allowed = [&](const std::vector<PlacedFile>& files) {
     DeletionGuard guard(world_, index_, files);
-    if (repairer_) guard.spare_for(*repairer_);
+    guard.spare_for(*kept_);
     return guard.allowed().size();
   };
   const pb::FileName& name = segment_.name();
