@@ -43,6 +43,8 @@ void run() {
     measure(fmt::format("write {} bytes", size), size > 1'000'000 ? 5 : 200,
             [&] { return term->write(change, {1, Counter::kSort}); });
   }
+  measure("200 bytes ahead of etcd", 200,
+          metered([&] { term->write_ahead_of_etcd({{"log", std::string(200, 'x')}}); }));
   measure("leader", 200, metered([&] { cluster.node(1).leader(); }));
   measure("lost campaign", 200, metered([&] { invariant(!cluster.node(1).campaign(), "node 0 leads"); }));
   measure("resign, elect, read 3 MB", 5, metered([&] {

@@ -82,7 +82,8 @@ class LeaderTerm final : public Catalog::Term {
     head_ = recovered.head;
     epoch_ = head_.epoch;
     // What was found may never have reached a quorum. It must, under this epoch, before it is served.
-    feed_ = std::make_unique<KeeperFeed>(keepers_, *access_, *lease_, recovered);
+    backlog_.emplace(store_, *lease_, head_);
+    feed_ = std::make_unique<KeeperFeed>(keepers_, *access_, *backlog_, *lease_, recovered);
     feed_->await_quorum();
     // Nodes may not have been told of it either. That is waited for while they assemble.
     if (records_.empty()) feed_->settle(true);
@@ -114,6 +115,18 @@ class LeaderTerm final : public Catalog::Term {
     return bytes;
   }
 
+  void write_ahead_of_etcd(const Catalog::Records& changes) override {
+    std::unique_lock lock(write_mutex_);
+    advance([&](Stamp next) {
+      backlog_->add(next, changes);
+      feed_->add(next, changes, {}, false);
+      feed_->await_quorum();
+      // etcd is then the further copy, and refuses a leader that only some keepers know to be deposed.
+      if (!feed_->have_all_taken_last() || backlog_->is_long()) backlog_->flush();
+    });
+    await_watchers(lock);
+  }
+
   uint64_t write_visible(const Catalog::Records& changes, Charge charge, bool replaces) override {
     std::unique_lock lock(write_mutex_);
     shown_until_ms_ = boot_ms() + trusted_ms(kUnsettledMs + read_lease_ms(keepers_.nodes()));
@@ -138,19 +151,26 @@ class LeaderTerm final : public Catalog::Term {
 
  private:
   uint64_t write_locked(const Catalog::Records& changes, Charge charge, bool is_visible = false) {
-    const uint64_t bytes_before = store_.wire_bytes();
+    uint64_t bytes = 0;
+    advance([&](Stamp next) {
+      bytes = backlog_->write(next, changes, charge);
+      feed_->add(next, changes, charge, is_visible);
+      feed_->await_quorum();
+    });
+    return bytes;
+  }
+
+  // A write that fails may or may not stand, so it ends the term.
+  void advance(const std::function<void(Stamp next)>& write) {
     const Stamp next{epoch_, next_sequence(head_.sequence, unix_ms())};
     if (!holds()) fail(Fault::kStale, "this node no longer leads");
     try {
-      store_.write(head_, next, changes, charge, {});
-      feed_->add(next, changes, charge, is_visible);
-      feed_->await_quorum();
+      write(next);
     } catch (const std::exception& error) {
       lease_->end(error.what());
       fail(Fault::kStale, "{}", error.what());
     }
     head_ = next;
-    return store_.wire_bytes() - bytes_before;
   }
 
   // A config applies from its own write on.
@@ -220,6 +240,7 @@ class LeaderTerm final : public Catalog::Term {
   Catalog::Records records_;
   std::mutex write_mutex_;
   EtcdStore store_;
+  std::optional<EtcdBacklog> backlog_;
   Stamp head_;
   keeper::Config config_;
   keeper::Config lineage_;  // has only the founding and the gaps

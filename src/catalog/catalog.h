@@ -67,7 +67,11 @@ class Catalog {
     // durable. If it throws kStale the outcome is unknown and the term is over: the next leader knows.
     // Returns the bytes exchanged with etcd, which it has also put on the meter.
     virtual uint64_t write(const Records& changes, Charge charge) = 0;
-    // The same for a write that readers can see. If it `replaces` something that they may have cached, it
+    // The same in a fraction of the time, for a stream of small writes that no job pays for. If every keeper
+    // takes it, it does not wait for etcd, which follows a moment later. See
+    // journal/writing-ahead-of-etcd.md.
+    virtual void write_ahead_of_etcd(const Records& changes) { write(changes, {}); }
+    // As `write`, for one that readers can see. If it `replaces` something that they may have cached, it
     // also waits until no node does so: see keepers/read_lease.h. Call `settle` once readers are shown the
     // new state.
     virtual uint64_t write_visible(const Records& changes, Charge charge, bool /*replaces*/) {

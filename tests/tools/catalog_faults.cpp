@@ -41,7 +41,12 @@ void lead_once(Catalog& catalog, History& history, uint64_t writes) {
   history.raise(count);
   for (; writes > 0 && !history.over; --writes) {
     ++count;
-    term->write({{"count", std::to_string(count)}, {"payload", payload_of(count)}}, {});
+    const Catalog::Records changes = {{"count", std::to_string(count)}, {"payload", payload_of(count)}};
+    if (writes / 20 % 2 == 0) {
+      term->write_ahead_of_etcd(changes);
+    } else {
+      term->write(changes, {});
+    }
     history.raise(count);
   }
 }

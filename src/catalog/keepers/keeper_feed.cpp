@@ -41,9 +41,11 @@ bool is_on_record_as_out(const keeper::Config& config, NodeId keeper) {
 
 }  // namespace
 
-KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, const Recovered& start)
+KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, EtcdBacklog& backlog, Lease& lease,
+                       const Recovered& start)
     : group_(group),
       access_(access),
+      backlog_(backlog),
       lease_(lease),
       epoch_(start.head.epoch),
       founding_(start.config.founding()),
@@ -125,7 +127,13 @@ void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge, bool 
 void KeeperFeed::await_quorum() {
   std::unique_lock lock(mutex_);
   const auto is_level = [&](const Follower& follower) { return follower.stamp >= head_; };
-  while (!is_write_quorum(config_, followers_where(is_level))) {
+  // A leader that has gone back to a snapshot with its memory meets writes of its own term that it does not
+  // know. etcd may lack those, and so cannot stop it.
+  const auto has_other = [&](const Follower& one) { return is_level(one) && one.offered < head_; };
+  const auto has_this = [&](const Follower& one) { return is_level(one) && !has_other(one); };
+  while (!is_write_quorum(config_, followers_where(has_this))) {
+    if (!is_write_quorum(config_, followers_where(std::not_fn(has_other))))
+      lease_.end("the keepers have later writes of this term than its leader");
     if (!lease_.holds()) fail(Fault::kStale, "the term ended before a quorum of the keepers had the write");
     changed_.wait_for(lock, kLeaseCheckGap);
   }
@@ -136,6 +144,12 @@ void KeeperFeed::await_quorum() {
                     [&] { return followers_where(is_awaited).empty(); });
   for (auto& [keeper, follower] : followers_) follower.answers = is_level(follower);
   charge_ = {};
+}
+
+bool KeeperFeed::have_all_taken_last() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::includes(followers_where([&](const Follower& one) { return one.taken == head_; }),
+                               members_of(config_));
 }
 
 void KeeperFeed::await_watchers(Stamp write, const keeper::Config& config) {
@@ -372,6 +386,10 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   std::unique_lock lock(mutex_);
   const uint64_t failures = failures_;
   const uint64_t room_checks = room_checks_;
+  Follower& follower = followers_.at(keeper);
+  const Stamp offer =
+      to_stamp((request.has_append() ? request.append().entry() : request.install().entry()).stamp());
+  const Stamp offered_before = std::exchange(follower.offered, std::max(follower.offered, offer));
   lock.unlock();
   const int64_t asked_ms = boot_ms();
   keeper::Answer answer = group_.ask(keeper, request, charge);
@@ -390,7 +408,8 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
     lease_.end(fmt::format("keeper {} has written since it was given up", group_.name(keeper)));
     fail(Fault::kStale, "this node no longer leads");
   }
-  Follower& follower = followers_.at(keeper);
+  if (!answer.accepted() && !charge.repeated) follower.offered = offered_before;
+  if (answer.accepted() && request.has_append()) follower.taken = offer;
   follower.stamp =
       answer.standing() == keeper::SOUND && is_ours ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
   if (follower.stamp) follower.asked_ms = asked_ms;
@@ -424,6 +443,7 @@ void KeeperFeed::renew_trust() {
 }
 
 void KeeperFeed::send_everything(NodeId keeper) {
+  backlog_.flush();
   EtcdStore store(access_, lease_);
   // An emptied keeper has forgotten its promises. This read proves that no later leader was given one.
   const EtcdStore::Snapshot snapshot = store.snapshot();

@@ -2,23 +2,27 @@
 
 #include <deque>
 
+#include "catalog/etcd/etcd_backlog.h"
 #include "catalog/keepers/read_lease.h"
 #include "catalog/keepers/recovery.h"
 
 namespace prefixsort {
 
-// Keeps every keeper level with etcd during one term, on a thread a keeper. One that has missed more
+// Keeps every keeper level with the leader during one term, on a thread a keeper. One that has missed more
 // than the last few writes, or comes back empty or old, is sent the whole catalogue. Ends the lease if a
 // keeper knows a later leader, or if a quorum stays out of reach.
 class KeeperFeed {
  public:
-  KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, const Recovered& start);
+  KeeperFeed(const KeeperGroup& group, EtcdAccess& access, EtcdBacklog& backlog, Lease& lease,
+             const Recovered& start);
   ~KeeperFeed();  // ends the lease
 
-  // Passes on the write that etcd has just ordered. If it is visible to readers, `settle` must follow.
+  // Passes on the next write. If it is visible to readers, `settle` must follow.
   void add(Stamp stamp, const RecordMap& changes, Charge charge, bool is_visible);
   // Returns once a quorum has synced the last write. Throws kStale.
   void await_quorum();
+  // Whether every keeper has accepted the last write, and so knew of no later leader then.
+  bool have_all_taken_last();
   // Returns once no snapshot of one keeper could hide this write, which a quorum has. Throws kStale.
   void await_watchers(Stamp write, const keeper::Config& config);
   // Returns once no read lease can hide this write, which a quorum has. Throws kStale.
@@ -51,6 +55,8 @@ class KeeperFeed {
   struct Follower {
     std::optional<Stamp> stamp;  // only if it answers, and is sound
     Stamp synced{};              // the last that it had
+    Stamp offered{};             // the last that it may have had from this leader
+    Stamp taken{};               // the last append that it has accepted
     bool answers = true;
     int64_t progress_ms = 0;
     int64_t asked_ms = INT64_MIN;  // when the last call was sent that found it sound
@@ -81,6 +87,7 @@ class KeeperFeed {
 
   const KeeperGroup& group_;
   EtcdAccess& access_;
+  EtcdBacklog& backlog_;
   Lease& lease_;
   const uint64_t epoch_;
   const Founding founding_;

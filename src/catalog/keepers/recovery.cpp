@@ -257,6 +257,14 @@ RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Reque
   }
 }
 
+RecordMap changes_between(const RecordMap& from, const RecordMap& to) {
+  RecordMap changes;
+  std::ranges::set_difference(to, from, std::inserter(changes, changes.end()));
+  for (const auto& [key, value] : from)
+    if (!to.contains(key)) changes[key] = "";
+  return changes;
+}
+
 void add_config(Recovered& result) {
   const std::string config = result.config.SerializeAsString();
   if (std::exchange(result.records[kConfigKey], config) != config) result.changes[kConfigKey] = config;
@@ -384,6 +392,12 @@ Recovered recover(const KeeperGroup& keepers, OrderedRecords& store, const Clust
     result.records = std::move(in_etcd.records);
     complete();
     store.write(in_etcd.head, result.head, result.changes, {}, in_etcd.leftovers);
+  } else if (is_own_etcd && in_etcd.is_proven && in_etcd.head.epoch == result.previous.epoch) {
+    // The last leader wrote ahead of etcd.
+    result.records = fetch_records(keepers, source, request, result.previous);
+    complete();
+    store.write(in_etcd.head, result.head, changes_between(in_etcd.records, result.records), {},
+                in_etcd.leftovers);
   } else {
     log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
         in_etcd.head.epoch, in_etcd.head.sequence, keepers.name(source), result.previous.epoch,
