@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kFetchBytes = size_t{1} << 20;
 constexpr uint64_t kSlackBytes = uint64_t{4} << 20;
+constexpr uint64_t kReserveStepBytes = 64 << 10;  // to grow it costs more than a small write
 constexpr const char* kLogName = RecordLog::kKeepersName;
 constexpr const char* kDraftName = "records.draft";
 constexpr const char* kPromiseName = "promise";
@@ -97,7 +98,7 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   if (std::error_code ignored; exists(kept_folder_, ignored)) answer.set_kept_folder(kept_folder_);
   // Enough to write the whole log afresh, and to go on appending.
   const uint64_t reserve_bytes = (log_ ? log_->size_bytes() : 0) + kSlackBytes;
-  reserve_.refill(reserve_bytes);
+  reserve_.refill((reserve_bytes / kReserveStepBytes + 1) * kReserveStepBytes);
   // No record needs more, and above it the size of this answer, which is upkeep, would vary with the disk.
   constexpr uint64_t kAmpleBytes = uint64_t{16} << 30;
   answer.set_room_bytes(std::min(reserve_.room(reserve_bytes), kAmpleBytes));

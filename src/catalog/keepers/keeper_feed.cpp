@@ -63,7 +63,7 @@ KeeperFeed::~KeeperFeed() {
     const std::scoped_lock lock(mutex_);
     lease_.end({});
   }
-  changed_.notify_all();
+  wake();
   for (auto& [keeper, follower] : followers_) follower.thread.join();
 }
 
@@ -86,7 +86,7 @@ void KeeperFeed::start_followers() {
     const auto [entry, is_new] = followers_.try_emplace(keeper, Follower{.progress_ms = steady_ms()});
     if (is_new) entry->second.thread = std::jthread([this, keeper] { follow(keeper); });
   }
-  changed_.notify_all();
+  wake();
 }
 
 KeeperHealth KeeperFeed::await_health() {
@@ -121,7 +121,7 @@ void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge, bool 
   head_ = stamp;
   charge_ = charge;
   unsettled_writes_ += is_visible ? 1 : 0;
-  changed_.notify_all();
+  work_.notify_all();
 }
 
 void KeeperFeed::await_quorum() {
@@ -234,7 +234,7 @@ void KeeperFeed::settle(bool is_last) {
   if (--unsettled_writes_ == 0) settled_ = durable_.sequence;
   if (!is_last) return;
   ++room_checks_;
-  changed_.notify_all();
+  wake();
 }
 
 void KeeperFeed::require_room(uint64_t bytes) {
@@ -246,7 +246,7 @@ void KeeperFeed::require_room(uint64_t bytes) {
   const auto had_room = [&](const Follower& one) { return one.stamp && one.room_bytes >= 2 * kSmallBytes; };
   if (needed_bytes <= kSmallBytes && is_write_quorum(config_, followers_where(had_room))) return;
   const uint64_t check = ++room_checks_;
-  changed_.notify_all();
+  wake();
   const auto is_awaited = [&](const Follower& one) { return one.stamp && one.room_checks_seen < check; };
   const auto is_roomy = [&](const Follower& one) {
     return one.stamp && !is_awaited(one) && one.room_bytes >= needed_bytes;
@@ -295,7 +295,7 @@ void KeeperFeed::note_failure(NodeId keeper, const std::exception& error) {
   follower.stamp.reset();
   follower.answers = false;
   follower.is_being_filled = false;
-  changed_.notify_all();
+  wake();
   const bool may_be_excused = !follower.failed && own != nullptr && own->fault() == Fault::kUnreachable &&
                               steady_ms() - follower.progress_ms < kExcusedMs;
   lock.unlock();
@@ -304,9 +304,9 @@ void KeeperFeed::note_failure(NodeId keeper, const std::exception& error) {
   if (!is_excused && !std::exchange(follower.failed, true)) {
     ++failures_;
     if (lease_.holds()) log("keeper_behind", "{}", error.what());
-    changed_.notify_all();
+    wake();
   }
-  changed_.wait_for(lock, kRetryGap, [&] { return !lease_.holds(); });
+  work_.wait_for(lock, kRetryGap, [&] { return !lease_.holds(); });
 }
 
 // Sends the keeper the one thing that it needs next. `known` says whether its last answer still stands.
@@ -316,7 +316,7 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
   if (!fed_.contains(keeper)) {
     known = false;
     follower.stamp.reset();
-    changed_.wait_for(lock, kProbeGap);
+    work_.wait_for(lock, kProbeGap);
     return;
   }
   const std::optional<Stamp> stamp = follower.stamp;
@@ -339,7 +339,7 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
     follower.verify_gap = follower.verified ? milliseconds() : 2 * follower.verify_gap + kLeaseCheckGap;
     follower.verify_gap = std::min(follower.verify_gap, kProbeGap);
     const auto has_work = [&] { return stamp < head_ || !lease_.holds(); };
-    changed_.wait_for(lock, follower.verified ? kProbeGap : follower.verify_gap, [&] {
+    work_.wait_for(lock, follower.verified ? kProbeGap : follower.verify_gap, [&] {
       return has_work() || follower.failures_seen != failures_ || follower.room_checks_seen != room_checks_;
     });
     if (has_work()) return;

@@ -44,7 +44,10 @@ class KeeperFeed {
   void set_learners(NodeSet learners);
   // Waits a moment for news of the keepers, and then tells how they are.
   KeeperHealth await_health();
-  void wake() { changed_.notify_all(); }
+  void wake() {
+    changed_.notify_all();
+    work_.notify_all();
+  }
 
  private:
   struct Write {
@@ -97,6 +100,7 @@ class KeeperFeed {
 
   std::mutex mutex_;
   std::condition_variable changed_;
+  std::condition_variable work_;  // for the followers' threads, so that one's answer does not wake the rest
   Stamp head_;
   std::atomic<uint64_t> settled_ = 0;  // a sequence number
   std::atomic<int64_t> trusted_until_ms_ = INT64_MIN;
