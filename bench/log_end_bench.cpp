@@ -33,7 +33,7 @@ class Bench {
     nodes_.serve_other = std::bind_front(&Bench::serve_keeper, this);
     nodes_.start({1, [] { return true; }, std::bind_front(&Bench::commit, this)},
                  std::bind_front(&Bench::ask_keepers, this));
-    fabric_.run_for(1'000'000 + options_["--lease-ms"] * 1100);
+    fabric_.run_for(1'000'000);
     keep_coming(options_["--posts"], [this] { post(); });
     keep_coming(options_["--reads"], [this] { look_up(); });
   }
@@ -153,22 +153,7 @@ class Bench {
         cursor.seek_end();
         invariant(cursor.previous().value_or(LoggedLine()).position >= position, "no read is stale");
       };
-      if (options_.at("--design") == kKeepers) return ask_keepers_first(holder, done);
       follower.await_span(span, done);
-    });
-  }
-
-  // Look-ups that wait together share a question.
-  void ask_keepers_first(NodeId holder, LogFollower::Done done) {
-    if (done) batches_[holder].waiting.push_back(std::move(done));
-    if (batches_[holder].waiting.empty() || std::exchange(batches_[holder].is_asking, true)) return;
-    ask_keepers(holder, [=, this, reads = std::exchange(batches_[holder].waiting, {})](
-                            const std::optional<AgreedEnd>& end) {
-      for (const auto& read : reads)
-        end ? nodes_.nodes[holder]->follower->await_position(end->head.end(), read)
-            : ask_keepers_first(holder, read);
-      batches_[holder].is_asking = false;
-      ask_keepers_first(holder, nullptr);
     });
   }
 
@@ -195,19 +180,12 @@ class Bench {
         rates[2], rates[3], rates[4]);
   }
 
-  static constexpr int64_t kKeepers = 4;
-  struct Batch {
-    std::vector<LogFollower::Done> waiting;
-    bool is_asking = false;
-  };
-
   std::map<std::string, int64_t> options_;
   const size_t count_;
   Fabric& fabric_;
   const PostPool pool_{7};
   std::vector<StandIn> keepers_;
   LogNodes nodes_;
-  std::vector<Batch> batches_{count_};
   Dice dice_{7, 1};
   uint64_t posts_ = 0;
   std::mutex mutex_;
@@ -231,15 +209,7 @@ int main(int argc, char** argv) {
                                 {"--lose-leader", 0},
                                 {"--simulate", 0},
                                 {"--round-trip-us", 2000},
-                                {"--mbit", 1000},
-                                {"--design", 0},
-                                {"--lease-ms", 100}});
-  // 0: leases while reads outnumber groups. 1: every group recalls all leases. 2: only those of its lines'
-  // holders. 3: no leases, and every read asks the leader. 4: every read asks the keepers first.
-  log_rival = {.always_leases = options["--design"] == 1 || options["--design"] == 2,
-               .never_leases = options["--design"] >= 3,
-               .recalls_all = options["--design"] == 1};
-  kLogLeaseUs = options["--lease-ms"] * 1000;
+                                {"--mbit", 1000}});
   const TestFolder folder;
   std::unique_ptr<Fabric> fabric;
   if (options["--simulate"] != 0) {

@@ -11,15 +11,7 @@ namespace prefixsort {
 
 // How long a follower may answer reads without asking where the log ends. A lost or slow one holds up posts
 // for so long, once.
-inline int64_t kLogLeaseUs = 100'000;
-
-// Rival designs, for bench/log_end_bench.cpp. See journal/where-the-log-ends.md.
-struct LogRival {
-  bool always_leases = false;
-  bool never_leases = false;
-  bool recalls_all = false;
-};
-inline LogRival log_rival;
+constexpr int64_t kLogLeaseUs = 100'000;
 
 // All that the log's classes know of the world. They run on one thread, or under one lock, and so do these
 // callbacks, though never inside the call that was given them.

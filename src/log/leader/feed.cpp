@@ -9,7 +9,7 @@ namespace prefixsort {
 namespace {
 
 // A little longer than a follower trusts it, in case this clock runs faster.
-#define kLeaseWaitUs (kLogLeaseUs + (kLogLeaseUs / 16))
+constexpr int64_t kLeaseWaitUs = kLogLeaseUs + (kLogLeaseUs / 16);
 constexpr int64_t kBarredUs = 5'000'000;
 constexpr int64_t kQueuedUs = 1'000'000;
 constexpr int64_t kForgottenUs = 30'000'000;
@@ -60,10 +60,7 @@ void LogFeed::publish(std::span<const Published> group) {
   const int64_t now_us = calls_.now_us();
   Gate gate{std::exchange(published_, group.back().position), {}};
   int64_t last_lease_end_us = now_us;
-  std::vector<uint64_t> touched = deal(group);
-  if (log_rival.recalls_all)
-    for (const auto& [id, subscriber] : subscribers_)
-      if (subscriber.batch.empty() && subscriber.lease_end_us > now_us) touched.push_back(id);
+  const std::vector<uint64_t> touched = deal(group);
   for (const uint64_t id : touched) {
     Subscriber& subscriber = subscribers_.at(id);
     if (subscriber.queue.empty()) subscriber.queued_us = now_us;
