@@ -257,12 +257,26 @@ RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Reque
   }
 }
 
-RecordMap changes_between(const RecordMap& from, const RecordMap& to) {
+void give_up_records(OrderedRecords::Contents& in_etcd, const std::string& keeper, Stamp newest) {
+  log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
+      in_etcd.head.epoch, in_etcd.head.sequence, keeper, newest.epoch, newest.sequence);
+  in_etcd.records.clear();
+}
+
+void rebuild(OrderedRecords& store, Stamp etcd_head, const Recovered& result) {
+  // No earlier head was this one, so no delayed request can take effect in the emptied store.
+  const Stamp emptied{0, result.head.epoch};
+  store.clear(etcd_head, emptied);
+  store.write(emptied, result.head, result.records, {}, {});
+}
+
+void write_difference(OrderedRecords& store, const OrderedRecords::Contents& in_etcd,
+                      const Recovered& result) {
   RecordMap changes;
-  std::ranges::set_difference(to, from, std::inserter(changes, changes.end()));
-  for (const auto& [key, value] : from)
-    if (!to.contains(key)) changes[key] = "";
-  return changes;
+  std::ranges::set_difference(result.records, in_etcd.records, std::inserter(changes, changes.end()));
+  for (const auto& [key, value] : in_etcd.records)
+    if (!result.records.contains(key)) changes[key] = "";
+  store.write(in_etcd.head, result.head, changes, {}, in_etcd.leftovers);
 }
 
 void add_config(Recovered& result) {
@@ -392,23 +406,13 @@ Recovered recover(const KeeperGroup& keepers, OrderedRecords& store, const Clust
     result.records = std::move(in_etcd.records);
     complete();
     store.write(in_etcd.head, result.head, result.changes, {}, in_etcd.leftovers);
-  } else if (is_own_etcd && in_etcd.is_proven && in_etcd.head.epoch == result.previous.epoch) {
-    // The last leader wrote ahead of etcd.
-    result.records = fetch_records(keepers, source, request, result.previous);
-    complete();
-    store.write(in_etcd.head, result.head, changes_between(in_etcd.records, result.records), {},
-                in_etcd.leftovers);
   } else {
-    log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
-        in_etcd.head.epoch, in_etcd.head.sequence, keepers.name(source), result.previous.epoch,
-        result.previous.sequence);
-    in_etcd.records.clear();
+    // It only lags if the last leader wrote ahead of it.
+    const bool lags = is_own_etcd && in_etcd.is_proven && in_etcd.head.epoch == result.previous.epoch;
+    if (!lags) give_up_records(in_etcd, keepers.name(source), result.previous);
     result.records = fetch_records(keepers, source, request, result.previous);
     complete();
-    // No earlier head was this one, so no delayed request can take effect in the emptied store.
-    const Stamp emptied{0, epoch};
-    store.clear(in_etcd.head, emptied);
-    store.write(emptied, result.head, result.records, {}, {});
+    lags ? write_difference(store, in_etcd, result) : rebuild(store, in_etcd.head, result);
   }
   result.records.erase(kConfigKey);
   return result;
