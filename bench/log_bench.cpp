@@ -109,9 +109,10 @@ class Bench {
       fabric_.network(node).call(peer, kOfCatalog + request, {.timeout_ms = 10'000, .lane = Lane::kControl},
                                  std::move(done));
     };
-    const auto file = std::make_shared<const ClusterFile>(etcd_.file);
-    catalogs_.push_back(std::make_unique<Catalog>(Catalog::Options{
-        [file] { return file; }, node, file->nodes[node].dir / "catalog", &etcd_.meter, call_peer}));
+    auto file = std::make_shared<const ClusterFile>(etcd_.file);
+    catalogs_.push_back(std::make_unique<Catalog>(
+        Catalog::Options{[file = std::move(file)] { return file; }, node,
+                         etcd_.file.nodes[node].dir / "catalog", &etcd_.meter, call_peer}));
   }
 
   void poll_keepers(NodeId node) {

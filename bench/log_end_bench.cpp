@@ -81,7 +81,8 @@ class Bench {
     for (NodeId keeper = 0; keeper < keepers_.size(); ++keeper) {
       fabric_.call(LogNodes::kLeader, keeper, kCommit + changes.at(kLogHeadKey),
                    [=, this](const auto& reply) {
-                     if (reply && !is_quorum((*synced)++) && is_quorum(*synced)) done(true);
+                     if (!reply || is_quorum(*synced)) return;
+                     if (is_quorum(++*synced)) done(true);
                    });
     }
   }
@@ -121,7 +122,7 @@ class Bench {
     const NodeId gateway = dice_.below(count_);
     if (fabric_.is_lost[gateway] || fabric_.is_lost[LogNodes::kLeader]) return;
     ++posts_;
-    nodes_.post(gateway, LogNodes::kLeader, posts_,
+    nodes_.post(gateway, gateway, posts_,
                 [this, number = posts_, start_us = fabric_.now_us()](LogPosition position) {
                   if (fabric_.is_lost[LogNodes::kLeader]) return;
                   post_waits_.add(fabric_.now_us() - start_us);

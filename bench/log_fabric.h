@@ -204,6 +204,7 @@ class SimulatedFabric final : public Fabric {
 
   void send(NodeId from, NodeId to, size_t size, const std::function<void()>& arrive) {
     constexpr int64_t kHeaderBytes = 100;
+    if (from == to) return after(to, handle(to, 0) - now_us(), arrive);
     const auto bytes = static_cast<int64_t>(size);
     sent_bytes[from] += size;
     int64_t& left_us = nodes_[from].link_free_us;

@@ -76,6 +76,7 @@ class LogNodes {
   // A message's first byte. Any other is for `serve_other`.
   static constexpr char kOfLog = 'l';
   static constexpr char kPost = 'p';
+  static constexpr char kPackedPost = 'q';
 
   struct Node final : LogHost {
     Node(Fabric& given, NodeId own)
@@ -139,7 +140,7 @@ class LogNodes {
     }
   }
 
-  // Through `gateway`, which passes it on unless it is the leader. The position is 0 if it has failed.
+  // Through `gateway`, which packs it for the leader. The position is 0 if it has failed.
   void post(NodeId from, NodeId gateway, uint64_t number, const std::function<void(LogPosition)>& done) {
     std::string request = kPost + std::string(bytes_of(number)).append(pool_.text(number));
     fabric_.call(from, gateway, std::move(request), [done](const std::optional<std::string>& reply) {
@@ -166,7 +167,8 @@ class LogNodes {
 
  private:
   void serve(NodeId from, NodeId to, std::string bytes, Fabric::Answer answer) {
-    if (bytes[0] == kPost) return serve_post(to, std::move(bytes), answer);
+    if (bytes[0] == kPost) return take_in(to, bytes, answer);
+    if (bytes[0] == kPackedPost) return append(bytes, answer);
     if (bytes[0] != kOfLog) return serve_other(to, std::move(bytes), std::move(answer));
     wal::Request request;
     invariant(request.ParseFromArray(bytes.data() + 1, static_cast<int>(bytes.size() - 1)),
@@ -178,14 +180,17 @@ class LogNodes {
     });
   }
 
-  void serve_post(NodeId to, std::string bytes, const Fabric::Answer& answer) {
-    if (to != kLeader) {
-      return fabric_.call(to, kLeader, std::move(bytes),
-                          [answer](const std::optional<std::string>& reply) { answer(reply.value_or("")); });
-    }
-    ByteReader reader(std::string_view(bytes).substr(1));
+  void take_in(NodeId gateway, std::string_view post, const Fabric::Answer& answer) {
+    const std::string_view id = post.substr(1, sizeof(uint64_t));
+    const std::string body = encode_post({kTable, std::string(post.substr(1 + id.size()))});
+    fabric_.call(gateway, kLeader, (kPackedPost + std::string(id)).append(body),
+                 [answer](const std::optional<std::string>& reply) { answer(reply.value_or("")); });
+  }
+
+  void append(std::string_view post, const Fabric::Answer& answer) {
+    ByteReader reader(post.substr(1));
     const auto id = take_record<uint64_t>(reader);
-    appender->post({id, epoch_, appender->head().end(), {kTable, std::string(reader.rest())}},
+    appender->post({id, epoch_, appender->head().end(), std::string(reader.rest())},
                    [answer](const PostVerdict& verdict) { answer(std::to_string(verdict.position)); });
   }
 

@@ -64,7 +64,8 @@ def write_scripts(binary: str, folder: pathlib.Path) -> list[str]:
         text = "\n".join(lines[script * LINES : (script + 1) * LINES])
         (folder / f"{script}.sql").write_text(
             "\\set post_suffix random(1, 1000000000)\n"
-            f"INSERT INTO lines SELECT line || :post_suffix FROM string_to_table($q${text}$q$, chr(10)) line;\n"
+            "INSERT INTO lines SELECT line || :post_suffix"
+            f" FROM string_to_table($q${text}$q$, chr(10)) line;\n"
         )
         options += ["-f", f"{script}.sql"]
     return options
@@ -89,7 +90,7 @@ def measure(servers: Servers, scripts: list[str], writers: int, arguments: argpa
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--programs", type=pathlib.Path, required=True, help="the folder that has initdb and pgbench")
+    parser.add_argument("--programs", type=pathlib.Path, required=True, help="has initdb and pgbench")
     parser.add_argument("--binary", default="build/prefixsort", help="writes the lines")
     parser.add_argument("--writers", type=int, nargs="+", default=[1, 32])
     parser.add_argument("--seconds", type=int, default=10)

@@ -32,7 +32,8 @@ uint64_t checksum_at(uint64_t epoch, LogPosition start, std::string_view body) {
 }  // namespace
 
 std::string encode_post(const PostContent& post) {
-  invariant(post.lines.size() + post.tombstones.size() <= kMaxPostBytes, "a post fits a frame");
+  if (post.lines.size() + post.tombstones.size() > kMaxPostBytes)
+    fail(Fault::kBadInput, "a post to the log has {} bytes at most", kMaxPostBytes);
   std::string body;
   append_varint(body, post.table);
   append_varint(body, post.is_barrier ? kBarrierFlag : 0);
@@ -42,13 +43,15 @@ std::string encode_post(const PostContent& post) {
 }
 
 PostContent decode_post(std::string_view body) {
+  if (FrameScanner::kHeadBytes + body.size() > FrameScanner::kMaxBytes)
+    fail(Fault::kCorrupt, "a post is too long");
   ByteReader reader(body);
   PostContent post{.table = reader.varint()};
   const uint64_t flags = reader.varint();
   if ((flags & ~kBarrierFlag) != 0) fail(Fault::kCorrupt, "a post in the log is of an unknown kind");
   post.is_barrier = flags == kBarrierFlag;
   unpack(reader.sized(), kMaxPostBytes, post.tombstones);
-  unpack(reader.rest(), kMaxPostBytes, post.lines);
+  unpack(reader.rest(), kMaxPostBytes - post.tombstones.size(), post.lines);
   return post;
 }
 

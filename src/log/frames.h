@@ -44,7 +44,7 @@ void for_each_line(const PostContent& post, auto&& visit) {
   }
 }
 
-// A frame's *body* does not depend on where it will lie.
+// A frame's *body* does not depend on where it will lie. Throws kBadInput if the post is too large.
 std::string encode_post(const PostContent& post);
 // Throws kCorrupt.
 PostContent decode_post(std::string_view body);

@@ -63,6 +63,8 @@ TEST(LogFrames, HoldTheLargestPostThoughItDoesNotPack) {
   FrameScanner frames(frame, 1, 0);
   ASSERT_TRUE(frames.next());
   EXPECT_TRUE(decode_post(frames.body()).lines == post.lines);
+  post.tombstones = "x";
+  EXPECT_THROW(encode_post(post), Error);
 }
 
 TEST(LogFrames, OfALaterKindAreRefused) {

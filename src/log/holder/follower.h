@@ -3,7 +3,7 @@
 #include <list>
 
 #include "log/holder/agreed_end.h"
-#include "log/holder/held_lines.h"
+#include "log/holder/followed_lines.h"
 #include "log/log_reader.h"
 #include "log/span_index.h"
 
@@ -96,7 +96,7 @@ class LogFollower {
   const Cluster cluster_;
   const uint64_t id_;
   const LogSpans spans_;
-  HeldLines lines_;
+  FollowedLines lines_;
   uint64_t epoch_ = 0;
   LogPosition heard_ = 0;  // the latest `through` of this epoch
   int64_t lease_end_us_ = INT64_MIN;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <thread>
 
 #include "gen/dice.h"
@@ -103,8 +104,7 @@ TEST(SortedLines, AreReadOnAnotherThreadWhileMoreAreAdded) {
   const std::jthread reader([&expected, cursor = trial.sorted.read(span, 0, trial.last)]() mutable {
     for (int pass = 0; pass < 20; ++pass) {
       for (const Line& line : expected) ASSERT_EQ(plain(cursor.next()), line);
-      for (auto line = expected.rbegin(); line != expected.rend(); ++line)
-        ASSERT_EQ(plain(cursor.previous()), *line);
+      for (const Line& line : std::views::reverse(expected)) ASSERT_EQ(plain(cursor.previous()), line);
     }
   });
   while (trial.last < 5000) trial.add_post();

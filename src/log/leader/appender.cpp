@@ -49,12 +49,19 @@ void LogAppender::look() {
 }
 
 void LogAppender::post(LogPost post, Done done) {
-  const size_t bytes = post.content.lines.size() + post.content.tombstones.size();
-  const PostSummary summary = PostSummary::of(post.id, post.content);
+  PostContent content;
+  try {
+    content = decode_post(post.body);
+  } catch (const Error& error) {
+    return done({.error = error, .may_be_stored = true});
+  }
+  const size_t bytes = post.body.size() + content.lines.size() + content.tombstones.size();
+  const PostSummary summary = PostSummary::of(post.id, content);
   if (const std::optional<PostVerdict> verdict = judge_at_once(post, summary, bytes)) return done(*verdict);
   Pending*& pending = pending_by_id_[post.id];
   if (pending == nullptr) {
-    pending = &pending_.emplace_back(summary, std::move(post.content), bytes + kPendingOverheadBytes);
+    pending = &pending_.emplace_back(summary, std::move(post.body), std::move(content),
+                                     bytes + kPendingOverheadBytes);
     pending_bytes_ += pending->bytes;
   }
   pending->callers.push_back(std::move(done));
@@ -72,8 +79,6 @@ std::optional<PostVerdict> LogAppender::judge_at_once(const LogPost& post, const
                                                              : std::optional(refusal_of_twin());
   if (post.ticket < head().forgotten())
     return refusal(Fault::kFailed, "this post was delayed for so long that it may be a repeat", true);
-  if (bytes > kMaxPostBytes)
-    return refusal(Fault::kBadInput, fmt::format("a post to the log has {} bytes at most", kMaxPostBytes));
   if (!pending_.empty() && pending_bytes_ + bytes > limits_.waiting_bytes)
     return refusal(Fault::kUnreachable, "too many posts are waiting: try again later");
   if (ledger_.ids() + pending_.size() >= limits_.ids)
@@ -92,7 +97,7 @@ void LogAppender::write_next() {
   for (size_t bytes = 0; written_ + posts < pending_.size() && bytes < limits_.group_bytes; ++posts) {
     Pending& post = pending_[written_ + posts];
     post.summary.start = position;
-    post.summary.position = position = append_frame(frames, term_.epoch, position, encode_post(post.content));
+    post.summary.position = position = append_frame(frames, term_.epoch, position, post.body);
     bytes += post.bytes;
   }
   writer_.write(std::move(frames),

@@ -13,7 +13,9 @@ struct LogPost {
   uint64_t epoch = 0;
   // Any position that was committed before its first try. If ids since then are gone, it may be a repeat.
   LogPosition ticket = 0;
-  PostContent content{};
+  // From `encode_post`, on the node that took it in. That spares the leader the packing, and its link two
+  // thirds.
+  std::string body{};
 };
 
 struct PostVerdict {
@@ -79,6 +81,7 @@ class LogAppender {
  private:
   struct Pending {
     PostSummary summary;
+    std::string body;
     PostContent content;
     size_t bytes = 0;
     std::vector<Done> callers;

@@ -140,12 +140,12 @@ class SimulatedLogCluster {
 
   void post(NodeId gateway) {
     const auto writing = std::make_shared<Writing>(gateway);
-    writing->post = {
-        .id = world.dice.next(), .ticket = model.head.end(), .content = {world.dice.below(kTables)}};
-    PostContent& content = writing->post.content;
+    writing->post = {.id = world.dice.next(), .ticket = model.head.end()};
+    PostContent content{world.dice.below(kTables)};
     for (uint64_t lines = world.dice.below(5); lines > 0; --lines)
       (world.dice.one_in(6) ? content.tombstones : content.lines) += draw_line() + "\n";
     content.is_barrier = world.dice.one_in(20);
+    writing->post.body = encode_post(content);
     model.note_sent(writing->post.id, content);
     world.on(gateway, [=, this] { try_post(writing); })();
   }

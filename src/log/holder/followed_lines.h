@@ -12,9 +12,9 @@ namespace prefixsort {
 //
 // Lines *in doubt* may or may not be committed by now. They are dropped if the leader changes first, since
 // the next one may use their positions for others.
-class HeldLines {
+class FollowedLines {
  public:
-  HeldLines(LogPosition floor, size_t max_bytes)
+  FollowedLines(LogPosition floor, size_t max_bytes)
       : sorted_(max_bytes), floor_(floor), known_(floor), held_(floor) {}
 
   LogPosition floor() const { return floor_; }

@@ -1,10 +1,10 @@
-#include "log/holder/held_lines.h"
+#include "log/holder/followed_lines.h"
 
 #include <ranges>
 
 namespace prefixsort {
 
-void HeldLines::add(LogPosition after, LogPosition through, std::string_view batch) {
+void FollowedLines::add(LogPosition after, LogPosition through, std::string_view batch) {
   if (after > held_ || through <= held_) return;
   for (ByteReader reader(batch); !reader.done();) {
     const BatchPart part = take_batch_part(reader);
@@ -24,7 +24,7 @@ void HeldLines::add(LogPosition after, LogPosition through, std::string_view bat
   held_ = through;
 }
 
-void HeldLines::note_committed(LogPosition position) {
+void FollowedLines::note_committed(LogPosition position) {
   known_ = std::max(known_, position);
   for (; !doubtful_.empty() && doubtful_.front().position <= known_; doubtful_.pop_front()) {
     if (doubtful_.front().position > floor_) sorted_.add(doubtful_.front().part());
@@ -33,14 +33,14 @@ void HeldLines::note_committed(LogPosition position) {
   }
 }
 
-void HeldLines::drop_doubtful() {
+void FollowedLines::drop_doubtful() {
   doubtful_.clear();
   doubtful_cost_ = 0;
   held_ = committed();
   is_full_ = false;
 }
 
-void HeldLines::drop_through(LogPosition position) {
+void FollowedLines::drop_through(LogPosition position) {
   if (position <= floor_) return;
   floor_ = position;
   held_ = std::max(held_, position);
@@ -49,7 +49,7 @@ void HeldLines::drop_through(LogPosition position) {
   is_full_ = false;
 }
 
-LogPosition HeldLines::last_doubt_in(const wal::Span& span, LogPosition through) const {
+LogPosition FollowedLines::last_doubt_in(const wal::Span& span, LogPosition through) const {
   for (const Doubtful& post : std::views::reverse(doubtful_)) {
     if (post.position > through || post.table != span.table()) continue;
     bool is_met = false;
@@ -59,7 +59,7 @@ LogPosition HeldLines::last_doubt_in(const wal::Span& span, LogPosition through)
   return 0;
 }
 
-LogCursor HeldLines::read(const wal::Span& span, LogPosition after, LogPosition through) const {
+LogCursor FollowedLines::read(const wal::Span& span, LogPosition after, LogPosition through) const {
   invariant(after >= floor_ && through <= committed(), "only lines that are here, and committed, are read");
   return sorted_.read(span, after, through);
 }
