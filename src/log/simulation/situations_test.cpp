@@ -133,12 +133,11 @@ TEST_F(LogSituation, ARetryThatHasOutlivedItsIdIsRefusedAsPerhapsStored) {
 TEST_F(LogSituation, AFullLogRefusesPostsUntilItIsTrimmed) {
   cluster_.limits.log_bytes = 10;
   elect();
-            post(2, "a");
-            EXPECT_EQ(refusal_of(3, "b"),
-                      "the log is full until earlier posts have been merged into their tables");
-            cluster_.flush(0);
-            run_for(kQuickUs);
-            EXPECT_FALSE(post(3, "b").error);
+  post(2, "a");
+  EXPECT_EQ(refusal_of(3, "b"), "the log is full until earlier posts have been merged into their tables");
+  cluster_.flush(0);
+  run_for(kQuickUs);
+  EXPECT_FALSE(post(3, "b").error);
 }
 
 TEST_F(LogSituation, ATableThatIsForgottenLeavesNoRecordUnlessAPostHasFollowed) {
