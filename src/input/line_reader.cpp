@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <deque>
 #include <mutex>
 #include <utility>
 
@@ -251,7 +252,18 @@ struct LineReader::State {
   uint64_t begin = 0;
   std::optional<PieceReader> piece;
   std::string unfinished;  // the start of the line that did not fit the last buffer
-  std::string peeked;
+  std::deque<std::string> peeked;
+
+  size_t read(char* out, size_t capacity) {
+    const auto& filter = shared->options().filter;
+    for (;;) {
+      Buffer buffer{out, capacity, 0, unfinished.copy(out, capacity)};
+      while (buffer.filled_bytes < capacity && append(buffer)) continue;
+      unfinished = buffer.unfinished();
+      if (!filter || buffer.whole_bytes == 0) return buffer.whole_bytes;
+      if (const size_t kept_bytes = filter({out, buffer.whole_bytes}); kept_bytes > 0) return kept_bytes;
+    }
+  }
 
   // Returns false if there is nothing more to read.
   bool append(Buffer& buffer) {
@@ -291,24 +303,23 @@ double LineReader::expansion() const {
   return static_cast<double>(state_->shared->text_bytes) / static_cast<double>(stored_bytes);
 }
 
-std::string_view LineReader::peek() {
+std::string_view LineReader::peek(size_t reads_before) {
   state_->shared->has_siblings = true;  // they may follow, and must find the first file cut
-  std::string lines(kMaxKeyBytes + 1, '\0');
-  lines.resize(read(lines.data(), lines.size()));
-  return state_->peeked = std::move(lines);
+  while (state_->peeked.size() <= reads_before) {
+    std::string lines(kMaxKeyBytes + 1, '\0');
+    lines.resize(state_->read(lines.data(), lines.size()));
+    if (lines.empty()) return {};
+    state_->peeked.push_back(std::move(lines));
+  }
+  return state_->peeked[reads_before];
 }
 
 size_t LineReader::read(char* out, size_t capacity) {
   invariant(capacity > kMaxKeyBytes, "the buffer holds the longest key");
-  if (!state_->peeked.empty()) return std::exchange(state_->peeked, {}).copy(out, capacity);
-  const auto& filter = state_->shared->options().filter;
-  for (;;) {
-    Buffer buffer{out, capacity, 0, state_->unfinished.copy(out, capacity)};
-    while (buffer.filled_bytes < capacity && state_->append(buffer)) continue;
-    state_->unfinished = buffer.unfinished();
-    if (!filter || buffer.whole_bytes == 0) return buffer.whole_bytes;
-    if (const size_t kept_bytes = filter({out, buffer.whole_bytes}); kept_bytes > 0) return kept_bytes;
-  }
+  if (state_->peeked.empty()) return state_->read(out, capacity);
+  const size_t bytes = state_->peeked.front().copy(out, capacity);
+  state_->peeked.pop_front();
+  return bytes;
 }
 
 }  // namespace prefixsort

@@ -92,8 +92,8 @@ class LineReader {
   // Fills `out` with as many whole lines as fit, each ended by LF, and returns their size.
   // `capacity` must exceed kMaxKeyBytes. Returns 0 only at the end.
   size_t read(char* out, size_t capacity);
-  // The lines that the next `read` will give.
-  std::string_view peek();
+  // The lines that a `read` will give after so many others. It keeps them until then.
+  std::string_view peek(size_t reads_before = 0);
   // Bytes of text for each byte of the files that it and its siblings have read so far. A chunk counts as
   // plain. Thread-safe.
   double expansion() const;

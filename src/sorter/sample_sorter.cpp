@@ -92,6 +92,17 @@ bool are_in_order(std::string_view lines) {
   return !keys.empty() && (std::ranges::is_sorted(keys) || std::ranges::is_sorted(keys, std::greater()));
 }
 
+bool goes_on_in_order(LineReader& input, uint64_t bytes) {
+  std::string starts;  // of the first line of each read
+  for (size_t reads = 0; reads <= bytes / kMaxKeyBytes; ++reads) {
+    const std::string_view lines = input.peek(reads);
+    if (lines.empty()) break;
+    starts.append(lines.substr(0, std::min<size_t>(lines.find('\n'), 1 << 10))) += '\n';
+    if (!are_in_order(lines) || !are_in_order(starts)) return false;
+  }
+  return true;
+}
+
 SampleSorter::SampleSorter(LineReader& input, Options options)
     : options_(std::move(options)),
       threads_(std::clamp<uint64_t>(options_.memory_bytes / kLeastThreadBytes, 1, options_.threads)),

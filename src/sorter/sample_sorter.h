@@ -14,6 +14,8 @@ namespace prefixsort {
 
 // Whether lines seem to be sorted, either way.
 bool are_in_order(std::string_view lines);
+// The same for the input's next bytes. It keeps those that it has looked at, up to the first disorder.
+bool goes_on_in_order(LineReader& input, uint64_t bytes);
 
 class SampleSorter {
  public:

@@ -54,6 +54,25 @@ TEST(SpillFile, PiecesAreFullAsStored) {
   }
 }
 
+TEST(SortedInput, IsToldFromJoinedSortedFiles) {
+  constexpr uint64_t kLines = 100'000;
+  const TestFolder folder;
+  for (const uint64_t run_lines : {kLines / 3, kLines}) {
+    std::string text;
+    for (uint64_t line = 0; line < kLines; ++line) text += fmt::format("{:079}\n", line % run_lines);
+    const Path path = folder.new_path();
+    File::create(path).write_at(0, text);
+    LineReader input(open_files({path}));
+    EXPECT_TRUE(are_in_order(input.peek()));
+    EXPECT_EQ(goes_on_in_order(input, text.size() / 2), run_lines == kLines);
+
+    std::string read(text.size() + kMaxKeyBytes + 1, '\0');
+    size_t size = 0;
+    while (const size_t got = input.read(&read[size], kMaxKeyBytes + 1)) size += got;
+    EXPECT_TRUE(read.substr(0, size) == text);
+  }
+}
+
 class SampleSorterTest : public testing::Test {
  protected:
   SampleSorter read(const std::vector<std::string>& keys) {

@@ -121,8 +121,11 @@ bool should_pack(const pb::SortSplits& command, const InputSizes& sizes, LineRea
   };
   const uint64_t bytes = text_bytes(sizes.all_bytes);
   // Sorted files that outgrow the memory would be spilled twice, which pays only where runs would be too.
-  const bool spills_twice = text_bytes(sizes.file_bytes) > sizes.memory_bytes && are_in_order(first_lines);
-  if (spills_twice && bytes > sizes.memory_bytes * 3 / 2 && bytes < kMostRuns * sizes.memory_bytes)
+  // A file that joins the indexes of many WARC files starts in order too, but only for some MB.
+  constexpr uint64_t kMostPeekedBytes = 64 << 20;
+  if (text_bytes(sizes.file_bytes) > sizes.memory_bytes && bytes > sizes.memory_bytes * 3 / 2 &&
+      bytes < kMostRuns * sizes.memory_bytes &&
+      goes_on_in_order(input, std::min(sizes.memory_bytes / 8, kMostPeekedBytes)))
     return false;
   return bytes >= kLeastBytes && suits_packing(first_lines);
 }
