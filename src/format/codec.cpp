@@ -169,10 +169,15 @@ class Packer {
       attempt(raw_.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
   }
 
+  // Returns whether that is enough.
+  bool pack_by_model() {
+    if (model_ != nullptr) attempt(Method::kModel);
+    return packed_bytes() > 0 && is_like_sample();
+  }
+
   void pack_smallest() {
     zstd_level_ = 3;
-    if (model_ != nullptr) attempt(Method::kModel);
-    if (packed_bytes() > 0 && is_like_sample()) return;
+    if (pack_by_model()) return;
     attempt(Method::kZstd);
     attempt(Method::kCounts, packed_bytes() / 32);  // it is the slowest to unpack
   }
@@ -235,6 +240,8 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
     packer.pack_quickly();
   } else if (codec == Codec::kLight) {
     packer.pack_lightly();
+  } else if (codec == Codec::kByModel) {
+    if (!packer.pack_by_model()) packer.pack_lightly();
   } else if (codec == Codec::kFields) {
     packer.pack_fields();
   } else if (codec == Codec::kHuffman) {

@@ -19,10 +19,11 @@ enum class Codec : uint8_t {
   kFields,    // for CDX lines: a little smaller than kQuick, in half of its time
   kHuffman,   // Huffman codes alone, for bytes in no order
   kNumbers,   // as kSmall, for lengths and counts, which seldom repeat themselves
+  kByModel,   // the model alone on text that is like its sample, and else as kLight
 };
 
 // Appends `raw`, packed, to `out`. Grows incompressible bytes by 1 at most.
-// `model` is used by kSmall only, and whoever unpacks must then have the same one.
+// `model` is used by kSmall and kByModel only, and whoever unpacks must then have the same one.
 // Thread-safe; compressor state is kept once a thread.
 void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* model = nullptr);
 

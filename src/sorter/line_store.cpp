@@ -63,6 +63,7 @@ void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
   std::string packed;
   // The last piece is written first, so that the one before can name it. So each is filled from its end.
   for (size_t end = lines.pages.size(); end > 0;) {
+    const bool packs = options_.saves_room || (options_.bypass_cache && disk_pace::is_slow());
     size_t start = room_bytes;
     const auto prepend = [&](std::string_view bytes) {
       invariant(bytes.size() <= start, "packing does not double a text");
@@ -70,14 +71,14 @@ void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
       bytes.copy(&room[start], bytes.size());
     };
     while (end > 0 && start >= kSpareBytes) {
-      const size_t begin = end - std::min(end, is_packed() ? kPagesPerText : 1);
-      if (is_packed()) {
+      const size_t begin = end - std::min(end, packs ? kPagesPerText : 1);
+      if (packs) {
         text.clear();
         packed.clear();
         for (size_t page = begin; page < end; ++page) text += page_of(lines, page);
-        pack_sized(text, options_.codec, packed);
+        code().pack(text, packed);
       }
-      prepend(is_packed() ? packed : page_of(lines, begin));
+      prepend(packs ? packed : page_of(lines, begin));
       while (end > begin) pool.give_back(lines.pages[--end]);
     }
     prepend(bytes_of(spilled.first));
@@ -87,7 +88,8 @@ void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
     if (!medium_)
       medium_ = medium_of(File::temporary(options_.folder).bypassing_cache(options_.bypass_cache));
     medium_->append(piece);
-    spilled = {shared_from_this(), {std::exchange(size_, size_ + piece.size()), piece.size(), sum}};
+    spilled = {shared_from_this(), SpilledLines::Link(size_, piece.size(), packs, sum)};
+    size_ += piece.size();
   }
 }
 
@@ -124,13 +126,15 @@ bool StoredLineReader::advance() {
     if (lines_.spilled.empty()) return false;
     SpilledLines& spilled = lines_.spilled.back();
     ByteReader fields(spilled.file->read(spilled.first, piece_));
-    spilled.first = take_record<SpilledLines::Link>(fields);
-    (spilled.file->is_packed() ? packed_ : text_) = fields.rest();
+    const bool is_packed =
+        std::exchange(spilled.first, take_record<SpilledLines::Link>(fields)).is_packed != 0;
+    (is_packed ? packed_ : text_) = fields.rest();
+    code_ = &spilled.file->code();
     if (spilled.first.bytes == 0) lines_.spilled.pop_back();
     if (!text_.empty()) return true;
   }
   ByteReader fields(packed_);
-  unpack(fields.sized(), SIZE_MAX, unpacked_);
+  code_->unpack(fields.sized(), unpacked_);
   packed_ = fields.rest();
   text_ = unpacked_;
   return true;

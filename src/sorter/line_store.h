@@ -7,9 +7,9 @@
 #include <mutex>
 #include <vector>
 
-#include "format/codec.h"
 #include "format/medium.h"
 #include "sorter/pages.h"
+#include "sorter/spill_code.h"
 
 namespace prefixsort {
 
@@ -46,7 +46,8 @@ class SpillFile;
 struct SpilledLines {
   struct Link {
     uint64_t offset = 0;
-    uint64_t bytes = 0;  // 0 at the end
+    uint32_t bytes = 0;  // 0 at the end
+    uint32_t is_packed = 0;
     uint64_t checksum = 0;
   };
   std::shared_ptr<SpillFile> file;
@@ -60,7 +61,8 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
  public:
   struct Options {
     Path folder;
-    Codec codec = Codec::kNone;
+    SpillCode* code = nullptr;
+    bool saves_room = false;    // by packing every piece. Without, it packs only while the disk is slow
     bool bypass_cache = false;  // see base/direct_io.h
     size_t piece_bytes = 0;     // as stored
   };
@@ -69,7 +71,7 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
   // Moves the lines in front of `spilled`, which is empty or in this file.
   void add(HeldLines lines, PagePool& pool, SpilledLines& spilled);
   void finish();
-  bool is_packed() const { return options_.codec != Codec::kNone; }
+  SpillCode& code() const { return *options_.code; }
   std::string_view read(SpilledLines::Link link, std::string& room) const;
 
  private:
@@ -102,6 +104,7 @@ class StoredLineReader {
   size_t next_page_ = 0;  // of the last held lines
   std::string piece_;
   std::string_view packed_;  // what is left of it
+  const SpillCode* code_ = nullptr;
   std::string unpacked_;
   std::string_view text_;  // what is left of a page, or of that
   std::string cut_line_;   // the start of one that did not fit

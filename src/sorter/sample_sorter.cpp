@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
-#include "format/cdx_fold.h"
 #include "sorter/crew.h"
 #include "sorter/sort_chunks.h"
 #include "strings/lcp.h"
@@ -128,7 +127,7 @@ SampleSorter::SampleSorter(LineReader& input, Options options)
     return got;
   };
   packs_spills_ = bytes > options_.cheap_bytes;
-  spill_codec_ = is_cdx_line(first_lines) ? Codec::kFields : Codec::kLight;
+  spill_code_ = std::make_unique<SpillCode>(first_lines, options_.memory_bytes);
   share_memory(bytes);
   Bucket start = are_in_order(first_lines) ? read_start(read, bytes) : Bucket();
   StoredLineReader start_reader(std::move(start.lines), &pool_);
@@ -191,7 +190,7 @@ bool SampleSorter::fits_chunk(const Bucket& bucket) const {
 }
 
 SpillFile::Options SampleSorter::spilling() const {
-  return {options_.scratch, packs_spills_ ? spill_codec_ : Codec::kNone, options_.bypass_cache, piece_bytes_};
+  return {options_.scratch, spill_code_.get(), packs_spills_, options_.bypass_cache, piece_bytes_};
 }
 
 // Lines that fit memory get buckets that fit the cache. Those that must spill get few, since a piece is about

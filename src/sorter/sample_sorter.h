@@ -25,7 +25,7 @@ class SampleSorter {
     uint64_t expected_bytes = 0;  // a hint of the input's size, compressed files as stored
     Path scratch;
     bool bypass_cache = false;  // see base/direct_io.h
-    uint64_t cheap_bytes = 0;   // the largest input whose lines may be spilled unpacked
+    uint64_t cheap_bytes = 0;   // the largest input whose lines may be spilled unpacked, to a fast disk
     TakeSampleKey sample = [](std::string_view, uint64_t) {};  // gets keys in the order of the input
     // Called often, on any thread, with the bytes of input just read. It may throw to stop.
     std::function<void(uint64_t)> progress = [](uint64_t) {};
@@ -72,7 +72,7 @@ class SampleSorter {
   bool spills_all_ = false;
   PagePool pool_;
   bool packs_spills_ = false;  // of the latest pass
-  Codec spill_codec_ = Codec::kNone;
+  std::unique_ptr<SpillCode> spill_code_;
   Totals totals_;
   LineSample sample_;
   std::deque<Bucket> buckets_;  // that are not empty, in key order

@@ -35,12 +35,13 @@ TEST(SpillFile, PiecesAreFullAsStored) {
   std::string text;
   for (uint64_t line = 0; line < 20'000; ++line) text += fmt::format("{:_<80}\n", checksum({}, line));
   const TestFolder folder;
-  for (const Codec codec : {Codec::kNone, Codec::kLight}) {
+  SpillCode code(text, 1 << 30);
+  for (const bool packs : {false, true}) {
     PagePool pool(kHugePageBytes);
     HeldLines held{.bytes = text.size()};
     for (size_t at = 0; at < text.size(); at += PagePool::kPageBytes) held.pages.push_back(&text[at]);
     const auto file =
-        std::make_shared<SpillFile>(SpillFile::Options{folder.path(), codec, false, kPieceBytes});
+        std::make_shared<SpillFile>(SpillFile::Options{folder.path(), &code, packs, false, kPieceBytes});
     SpilledLines spilled;
     file->add(std::move(held), pool, spilled);
     file->finish();
