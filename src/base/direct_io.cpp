@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -30,6 +31,25 @@ uint64_t round_up(uint64_t bytes) { return round_down(bytes + kAlignment - 1); }
 
 bool set_direct(const File& file, bool direct) {
   return ::fcntl(file.descriptor(), F_SETFL, direct ? O_DIRECT : 0) == 0;
+}
+
+File open_directly(const File& file) {
+  // The name may be another file's by now.
+  const std::string handle = fmt::format("/proc/self/fd/{}", file.descriptor());
+  return {::open(handle.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC), file.path()};
+}
+
+std::optional<std::string_view> try_directly(const File& direct, uint64_t offset, size_t size,
+                                             ByteBuffer& room) {
+  if (!direct.is_open()) return std::nullopt;
+  room.clear();
+  char* const start = __builtin_align_up(room.extend(size + (3 * kAlignment)), kAlignment);
+  const size_t lead_bytes = offset % kAlignment;
+  const DiskCall call(direct.path());
+  const ssize_t got = ::pread(direct.descriptor(), start, round_up(lead_bytes + size),
+                              static_cast<off_t>(offset - lead_bytes));
+  if (std::cmp_less(got, lead_bytes + size)) return std::nullopt;
+  return std::string_view(start + lead_bytes, size);
 }
 
 // A thread's queue of the kernel's asynchronous reads. Unlike io_uring, containers allow these.
@@ -168,26 +188,49 @@ void DirectWriter::finish() {
 }
 
 std::string_view read_directly(const File& direct, const File& cached, uint64_t offset, size_t size,
-                               std::string& room) {
-  room.resize(std::max(room.size(), size + (3 * kAlignment)));
-  char* const start = room.data() + (-reinterpret_cast<uintptr_t>(room.data()) % kAlignment);
-  const size_t lead_bytes = offset % kAlignment;
-  const auto read = [&] {
-    const DiskCall call(cached.path());
-    return ::pread(direct.descriptor(), start, round_up(lead_bytes + size),
-                   static_cast<off_t>(offset - lead_bytes));
-  };
-  if (!direct.is_open() || std::cmp_less(read(), lead_bytes + size))
-    cached.read_at(offset, start + lead_bytes, size);
-  return {start + lead_bytes, size};
+                               ByteBuffer& room) {
+  if (const auto bytes = try_directly(direct, offset, size, room)) return *bytes;
+  room.clear();
+  cached.read_at(offset, room.extend(size), size);
+  return room.view();
+}
+
+DiskReader::DiskReader(const File& file) : file_(file), size_(file.size()) {
+  // Some mounts take O_DIRECT, and read the cache all the same. They name no alignment.
+  struct statx status{};
+  if (size_ >= kLeastDirectBytes) ::statx(file.descriptor(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  if (status.stx_dio_offset_align != 0) direct_ = open_directly(file);
+  if (!direct_.is_open()) file.drop_cache();
+}
+
+void DiskReader::fill(Window& window, uint64_t offset, size_t size) {
+  window.offset = offset;
+  window.bytes = try_directly(direct_, offset, std::min(size, size_ - offset), window.room).value_or("");
+  if (!window.bytes.empty()) return;
+  direct_ = File();
+  file_.drop_cache();
+}
+
+void DiskReader::read_at(uint64_t offset, char* out, size_t size) {
+  constexpr size_t kAheadBytes = 1 << 20;
+  constexpr size_t kAsideBytes = 32 << 10;
+  if (direct_.is_open() && offset < size_ && !ahead_.has(offset, size) && !aside_.has(offset, size)) {
+    if (offset >= next_ && offset < next_ + (kAheadBytes / 2)) {
+      fill(ahead_, next_, std::max(kAheadBytes, offset + size - next_));
+    } else {
+      fill(aside_, offset, std::max(kAsideBytes, size));
+    }
+  }
+  const Window& window = ahead_.has(offset, size) ? ahead_ : aside_;
+  if (!window.has(offset, size)) return file_.read_at(offset, out, size);
+  window.bytes.copy(out, size, offset - window.offset);
+  if (&window == &ahead_) next_ = offset + size;
 }
 
 File DirectWindow::reopen(const File& file) {
   // What is still read through the cache is scattered.
   ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_RANDOM);
-  // The name may be another file's by now.
-  const std::string handle = fmt::format("/proc/self/fd/{}", file.descriptor());
-  return {::open(handle.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC), file.path()};
+  return open_directly(file);
 }
 
 DirectWindow::DirectWindow(const File& cached, const File& direct, uint64_t begin, uint64_t end)

@@ -12,6 +12,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/byte_buffer.h"
 #include "base/file.h"
 #include "base/workers.h"
 
@@ -72,7 +73,37 @@ class DirectWriter {
 
 // Returns these bytes, which it reads into `room`. It uses `cached` if `direct` is closed or fails.
 std::string_view read_directly(const File& direct, const File& cached, uint64_t offset, size_t size,
-                               std::string& room);
+                               ByteBuffer& room);
+
+// Reads what the disk holds of a file, whatever the cache does. A large file keeps its cached pages, and
+// takes no fresh ones. Reads that follow each other are joined.
+class DiskReader {
+ public:
+  static constexpr uint64_t kLeastDirectBytes = 4 << 20;
+
+  explicit DiskReader(const File& file);  // which must outlive it
+  void read_at(uint64_t offset, char* out, size_t size);
+
+ private:
+  struct Window {
+    bool has(uint64_t from, size_t size) const {
+      return from >= offset && from + size <= offset + bytes.size();
+    }
+
+    uint64_t offset = 0;
+    std::string_view bytes;
+    ByteBuffer room;
+  };
+
+  void fill(Window& window, uint64_t offset, size_t size);
+
+  const File& file_;
+  const uint64_t size_;
+  File direct_;
+  Window ahead_;
+  Window aside_;       // for an index, which is read before the blocks that lie before it
+  uint64_t next_ = 0;  // where the last read from `ahead_` ended
+};
 
 // Reads the bytes in [begin, end) of a file in ascending order, a window at a time.
 class DirectWindow {

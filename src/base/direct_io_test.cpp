@@ -43,6 +43,26 @@ TEST_F(DirectIo, WritesAnySizeInAnyStepsOnAnyFileSystem) {
   }
 }
 
+TEST_F(DirectIo, ADiskReaderGivesAnyBytesInAnyOrder) {
+  for (const Path& folder : {folder_.path(), Path("/dev/shm")}) {
+    for (const size_t size : {size_t{70'000}, DiskReader::kLeastDirectBytes + 4097}) {
+      const std::string bytes = random_bytes(size);
+      const File file = File::temporary(folder);
+      file.write_at(0, bytes);
+      DiskReader reader(file);
+      for (size_t reads = 0, at = 0; reads < 300; ++reads) {
+        if (at == size || random_() % 4 == 0) at = random_() % size;
+        std::string read(std::min<size_t>(size - at, random_() % (2 << random_() % 21)), '\0');
+        reader.read_at(at, read.data(), read.size());
+        ASSERT_TRUE(read == bytes.substr(at, read.size())) << at;
+        at += read.size();
+      }
+      std::string beyond(2, '\0');
+      EXPECT_THROW(reader.read_at(size - 1, beyond.data(), beyond.size()), Error);
+    }
+  }
+}
+
 TEST_F(DirectIo, AWriterGoesOnThroughTheCacheOnceTheDiskIsSlow) {
   const std::string bytes = random_bytes((2 * DirectWriter::kBufferBytes) + 5);
   const File file = File::temporary(folder_.path());

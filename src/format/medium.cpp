@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/direct_io.h"
+#include "base/error.h"
 
 namespace prefixsort {
 namespace {
@@ -62,9 +63,24 @@ class FileMedium : public Medium {
   uint64_t allocated_end_ = kLeastAllocatedBytes;
 };
 
+class DiskMedium : public Medium {
+ public:
+  explicit DiskMedium(File file) : file_(std::move(file)) {}
+
+  const Path& path() const override { return file_.path(); }
+  uint64_t size() const override { return file_.size(); }
+  void read_at(uint64_t offset, char* out, size_t size) const override { reader_.read_at(offset, out, size); }
+  void append(std::string_view /*bytes*/) override { invariant(false, "only a new file is appended to"); }
+
+ private:
+  File file_;
+  mutable DiskReader reader_{file_};
+};
+
 }  // namespace
 
 std::unique_ptr<Medium> medium_of(File file, BytesAreCheap bytes_are_cheap) {
+  if (file.should_bypass_cache() && file.size() > 0) return std::make_unique<DiskMedium>(std::move(file));
   return std::make_unique<FileMedium>(std::move(file), std::move(bytes_are_cheap));
 }
 

@@ -29,7 +29,8 @@ class Medium {
 
 using BytesAreCheap = std::function<bool(bool bypasses_cache)>;
 
-// Appending starts at the file's first byte.
+// Appending starts at the file's first byte. If a file that has bytes should bypass the cache, its medium
+// gives those that the disk holds, to one thread, which should read them about in order.
 std::unique_ptr<Medium> medium_of(File file, BytesAreCheap bytes_are_cheap = {});
 
 }  // namespace prefixsort

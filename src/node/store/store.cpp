@@ -111,11 +111,13 @@ size_t Store::publish_all(const Path& draft, std::span<const pb::FileName> names
   const File file = File::open(draft);
   InodeStatus::backdate(file);
   file.sync();
-  if (how.reads_back) file.drop_cache();
+  const bool bypasses_cache = how.reads_back && names.size() == 1 && names.front().kind() == pb::KIND_SEGMENT;
+  if (how.reads_back && !bypasses_cache) file.drop_cache();
   std::vector<Stored> arrivals;
   for (const pb::FileName& name : names) {
     if (name.kind() == pb::KIND_DAMAGED) fail(Fault::kUsage, "that kind of file cannot be stored");
-    arrivals.push_back({read_content(File::open(draft), published_name(name), how.reads_back)});
+    arrivals.push_back({read_content(File::open(draft).bypassing_cache(bypasses_cache), published_name(name),
+                                     how.reads_back)});
     arrivals.back().is_removed = name.kind() == pb::KIND_LAYER;
   }
   // A chunk is about to be sorted. The mirror reads a segment too, but has time to fetch it.

@@ -14,17 +14,17 @@ std::vector<File> Store::open_all(const Stored& stored) const {
 
 Content Store::examine(const Stored& stored, std::vector<File> files) const {
   // The cache may hold sound pages of a file that the disk has lost.
-  for (const File& file : files) file.drop_cache();
   if (stored.file.empty()) {
     RunsMark found;
     for (File& file : files) {
-      const KeyFile run(std::move(file));
+      const KeyFile run(std::move(file).bypassing_cache(true));
       run.check();
       found.add(run);
     }
     if (found != stored.runs) fail_on_other_runs(path_of(stored.info.name()));
     return stored.content();
   }
+  for (const File& file : files) file.drop_cache();
   Content content = check_content(std::move(files), stored.info.name());
   // No version names a layer. Each delta on it says whether it is the right one.
   const bool has_other_keys = stored.digest && !stored.is_removed && digest_of(content.info) != stored.digest;
