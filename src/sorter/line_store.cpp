@@ -11,6 +11,9 @@
 namespace prefixsort {
 namespace {
 
+// A piece is gathered, summed and written so much at a time, which stays in the cache.
+constexpr size_t kStretchBytes = 256 << 10;
+
 std::string_view page_of(const HeldLines& lines, size_t number) {
   return {lines.pages[number], std::min(PagePool::kPageBytes, lines.bytes - (number * PagePool::kPageBytes))};
 }
@@ -54,43 +57,50 @@ void PagePool::release() {
   memory_.release();
 }
 
+// The last piece is written first, so that the one before can name it.
 void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
   constexpr size_t kPagesPerText = 8;
-  constexpr size_t kSpareBytes = 2 * kPagesPerText * PagePool::kPageBytes;  // for one more part, and the link
-  const size_t room_bytes = std::min(lines.bytes, options_.piece_bytes) + kSpareBytes;
-  const auto room = std::make_unique_for_overwrite<char[]>(room_bytes);
-  std::string text;
-  std::string packed;
-  // The last piece is written first, so that the one before can name it. So each is filled from its end.
   for (size_t end = lines.pages.size(); end > 0;) {
     const bool packs = options_.saves_room || (options_.bypass_cache && disk_pace::is_slow());
-    size_t start = room_bytes;
-    const auto prepend = [&](std::string_view bytes) {
-      invariant(bytes.size() <= start, "packing does not double a text");
-      start -= bytes.size();
-      bytes.copy(&room[start], bytes.size());
-    };
-    while (end > 0 && start >= kSpareBytes) {
-      const size_t begin = end - std::min(end, packs ? kPagesPerText : 1);
-      if (packs) {
-        text.clear();
-        packed.clear();
-        for (size_t page = begin; page < end; ++page) text += page_of(lines, page);
-        code().pack(text, packed);
+    std::deque<std::string> packed;
+    std::deque<std::string_view> parts;
+    size_t begin = end;
+    for (size_t bytes = 0; begin > 0 && bytes < options_.piece_bytes; bytes += parts.front().size()) {
+      if (!packs) {
+        parts.push_front(page_of(lines, --begin));
+        continue;
       }
-      prepend(packs ? packed : page_of(lines, begin));
-      while (end > begin) pool.give_back(lines.pages[--end]);
+      std::string text;
+      const size_t last = std::exchange(begin, begin - std::min(begin, kPagesPerText));
+      for (size_t page = begin; page < last; ++page) text += page_of(lines, page);
+      code().pack(text, packed.emplace_back());
+      parts.push_front(packed.back());
     }
-    prepend(bytes_of(spilled.first));
-    const std::string_view piece(&room[start], room_bytes - start);
-    const uint64_t sum = checksum(piece);
-    const std::scoped_lock lock(mutex_);
-    if (!medium_)
-      medium_ = medium_of(File::temporary(options_.folder).bypassing_cache(options_.bypass_cache));
-    medium_->append(piece);
-    spilled = {shared_from_this(), SpilledLines::Link(size_, piece.size(), packs, sum)};
-    size_ += piece.size();
+    add_piece(std::move(parts), packs, spilled);
+    while (end > begin) pool.give_back(lines.pages[--end]);
   }
+}
+
+void SpillFile::add_piece(std::deque<std::string_view> parts, bool is_packed, SpilledLines& spilled) {
+  parts.push_front(bytes_of(spilled.first));
+  const auto stretch = std::make_unique_for_overwrite<char[]>(kStretchBytes);
+  const std::scoped_lock lock(mutex_);
+  if (!medium_) medium_ = medium_of(File::temporary(options_.folder).bypassing_cache(options_.bypass_cache));
+  SpilledLines::Link link{.offset = size_, .is_packed = is_packed ? 1U : 0};
+  while (!parts.empty()) {
+    size_t size = 0;
+    while (size < kStretchBytes && !parts.empty()) {
+      const size_t copied = parts.front().copy(&stretch[size], kStretchBytes - size);
+      size += copied;
+      parts.front().remove_prefix(copied);
+      if (parts.front().empty()) parts.pop_front();
+    }
+    link.checksum = checksum({stretch.get(), size}, link.checksum);
+    medium_->append({stretch.get(), size});
+    link.bytes += size;
+    size_ += size;
+  }
+  spilled = {shared_from_this(), link};
 }
 
 void SpillFile::finish() {
@@ -104,9 +114,12 @@ void SpillFile::finish() {
   if (options_.bypass_cache && is_on_block_device(file_.descriptor())) direct_ = DirectWindow::reopen(file_);
 }
 
-std::string_view SpillFile::read(SpilledLines::Link link, std::string& room) const {
+std::string_view SpillFile::read(SpilledLines::Link link, ByteBuffer& room) const {
   const std::string_view piece = read_directly(direct_, file_, link.offset, link.bytes, room);
-  if (checksum(piece) != link.checksum)
+  uint64_t sum = 0;
+  for (size_t at = 0; at < piece.size(); at += kStretchBytes)
+    sum = checksum(piece.substr(at, kStretchBytes), sum);
+  if (sum != link.checksum)
     fail(Fault::kDisk, "a scratch file in {} does not hold what was written to it", options_.folder.string());
   return piece;
 }

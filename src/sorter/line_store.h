@@ -3,10 +3,12 @@
 
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "base/byte_buffer.h"
 #include "format/medium.h"
 #include "sorter/pages.h"
 #include "sorter/spill_code.h"
@@ -72,9 +74,11 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
   void add(HeldLines lines, PagePool& pool, SpilledLines& spilled);
   void finish();
   SpillCode& code() const { return *options_.code; }
-  std::string_view read(SpilledLines::Link link, std::string& room) const;
+  std::string_view read(SpilledLines::Link link, ByteBuffer& room) const;
 
  private:
+  void add_piece(std::deque<std::string_view> parts, bool is_packed, SpilledLines& spilled);
+
   const Options options_;
   std::mutex mutex_;
   std::unique_ptr<Medium> medium_;  // from the first piece until `finish`
@@ -102,7 +106,7 @@ class StoredLineReader {
   StoredLines lines_;
   PagePool* pool_;
   size_t next_page_ = 0;  // of the last held lines
-  std::string piece_;
+  ByteBuffer piece_;
   std::string_view packed_;  // what is left of it
   const SpillCode* code_ = nullptr;
   std::string unpacked_;

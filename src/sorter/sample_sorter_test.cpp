@@ -46,7 +46,7 @@ TEST(SpillFile, PiecesAreFullAsStored) {
     file->add(std::move(held), pool, spilled);
     file->finish();
 
-    std::string room;
+    ByteBuffer room;
     ByteReader first(file->read(spilled.first, room));
     EXPECT_GE(take_record<SpilledLines::Link>(first).bytes, kPieceBytes);
     std::string read(text.size(), '\0');
