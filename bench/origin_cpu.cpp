@@ -1,10 +1,10 @@
 // An origin's CPU time on a first night, from its files to the last reply, with no network.
 //
-//   origin_cpu SCRATCH_FOLDER SORT_MIB THREADS RANGES packed|merged|both FILE...
+//   origin_cpu SCRATCH_FOLDER SORT_MIB THREADS RANGES packed|direct|squeezed|merged|both FILE...
 //
 // `packed` is a first night's way: deal, then sort and pack one run, and serve its blocks. `merged` is that
 // of small inputs and later nights: sort chunks into runs, and then merge and pack each slice. No head is
-// tied.
+// tied. `direct` is `packed` with spills that go past the page cache, and `squeezed` also packs those.
 
 #include <malloc.h>
 #include <sys/resource.h>
@@ -151,7 +151,8 @@ int main(int count, char** words) {
   using namespace prefixsort;
   if (count < 7) {
     fmt::print(stderr,
-               "usage: origin_cpu SCRATCH_FOLDER SORT_MIB THREADS RANGES packed|merged|both FILE...\n");
+               "usage: origin_cpu SCRATCH_FOLDER SORT_MIB THREADS RANGES packed|direct|squeezed|merged|both "
+               "FILE...\n");
     return 2;
   }
   // As in a node.
@@ -166,6 +167,8 @@ int main(int count, char** words) {
               {words + 6, words + count}};
   for (const Path& file : bench.files) bench.options.expected_bytes += std::filesystem::file_size(file);
   const std::string_view way = words[5];
+  bench.options.bypass_cache = way == "direct" || way == "squeezed";
+  if (way == "squeezed") bench.options.cheap_bytes = 0;
   const Plan plan = bench.packed(way != "merged");
-  if (way != "packed") bench.merged(plan);
+  if (way == "merged" || way == "both") bench.merged(plan);
 }

@@ -1,7 +1,9 @@
 #include "sorter/dealer.h"
 
+#include "base/clock.h"
 #include "base/cpu.h"
 #include "sorter/crew.h"
+#include "sorter/machine.h"
 #include "sorter/splitter_tree.h"
 #include "strings/lcp.h"
 
@@ -31,7 +33,8 @@ class Dealer {
       const auto fullest =
           std::ranges::max_element(lanes_, {}, [](const Lane& lane) { return lane.pages.size(); });
       const auto number = static_cast<size_t>(fullest - lanes_.begin());
-      files[number * files.size() / lanes_.size()]->add(take_held(number), dealing_.pool, fullest->spilled);
+      files[number * files.size() / lanes_.size()]->add(take_held(number), dealing_.pool, fullest->spilled,
+                                                        has_time_to_pack());
     }
   }
 
@@ -103,6 +106,14 @@ class Dealer {
     }
   }
 
+  // Packing a piece and unpacking it take about twice the CPU of dealing it. That pays only while the thread
+  // mostly waits, as it does for a disk of under 700 MB/s. Little waiting may be chance.
+  bool has_time_to_pack() const {
+    constexpr int64_t kLeastAsleepMs = 200;
+    const int64_t asleep_ms = thread_asleep_ms() - first_asleep_ms_;
+    return asleep_ms > kLeastAsleepMs + (steady_ms() - began_ms_ - asleep_ms);
+  }
+
   HeldLines take_held(size_t number) {
     Lane& lane = lanes_[number];
     const uint64_t bytes =
@@ -119,6 +130,8 @@ class Dealer {
   std::vector<Lane> lanes_;
   uint64_t pages_ = 0;  // of the lanes
   std::vector<char*> spare_pages_;
+  const int64_t began_ms_ = steady_ms();
+  const int64_t first_asleep_ms_ = thread_asleep_ms();
 };
 
 // The first lines stand for the rest if the input is shuffled. If it is in order, only the sample does.

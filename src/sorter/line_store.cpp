@@ -58,10 +58,10 @@ void PagePool::release() {
 }
 
 // The last piece is written first, so that the one before can name it.
-void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled) {
+void SpillFile::add(HeldLines lines, PagePool& pool, SpilledLines& spilled, bool has_time_to_pack) {
   constexpr size_t kPagesPerText = 8;
+  const bool packs = options_.saves_room || has_time_to_pack;
   for (size_t end = lines.pages.size(); end > 0;) {
-    const bool packs = options_.saves_room || (options_.bypass_cache && disk_pace::is_slow());
     std::deque<std::string> packed;
     std::deque<std::string_view> parts;
     size_t begin = end;

@@ -64,14 +64,14 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
   struct Options {
     Path folder;
     SpillCode* code = nullptr;
-    bool saves_room = false;    // by packing every piece. Without, it packs only while the disk is slow
+    bool saves_room = false;    // by packing every piece
     bool bypass_cache = false;  // see base/direct_io.h
     size_t piece_bytes = 0;     // as stored
   };
   explicit SpillFile(Options options) : options_(std::move(options)) {}
 
   // Moves the lines in front of `spilled`, which is empty or in this file.
-  void add(HeldLines lines, PagePool& pool, SpilledLines& spilled);
+  void add(HeldLines lines, PagePool& pool, SpilledLines& spilled, bool has_time_to_pack = false);
   void finish();
   SpillCode& code() const { return *options_.code; }
   std::string_view read(SpilledLines::Link link, ByteBuffer& room) const;

@@ -13,6 +13,9 @@
 
 #include "base/file.h"
 
+#include "base/clock.h"
+#include "base/usage.h"
+
 namespace prefixsort {
 namespace {
 
@@ -63,6 +66,13 @@ uint64_t physical_memory_bytes() {
 
 uint64_t usable_memory_bytes() {
   return std::min({available_bytes(), control_group_limit_bytes(), address_space_bytes() / 2});
+}
+
+int64_t thread_asleep_ms() {
+  int64_t ran_ns = 0;
+  int64_t waited_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns;
+  return steady_ms() - static_cast<int64_t>(thread_cpu_ms()) - (waited_ns / 1'000'000);
 }
 
 size_t spare_descriptors() { return std::max<uint64_t>(soft_limit(RLIMIT_NOFILE) / 2, 6) - 4; }

@@ -12,6 +12,8 @@ uint64_t physical_memory_bytes();
 // Whether files of this size should pass through the page cache and not stay in it. The next ones then reuse
 // their pages, while on a virtual machine a page that has not been used lately costs as much as sorting it.
 inline bool crowds_cache(uint64_t file_bytes, uint64_t free_bytes) { return 10 * file_bytes > free_bytes; }
+// How long this thread has slept: neither run, nor waited for a core. Only differences have a meaning.
+int64_t thread_asleep_ms();
 // How many inputs may be open at once, leaving room for scratch files.
 size_t spare_descriptors();
 

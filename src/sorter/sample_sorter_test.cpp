@@ -55,9 +55,34 @@ TEST(SpillFile, PiecesAreFullAsStored) {
   }
 }
 
+TEST(SpillFile, MixesPlainAndPackedPieces) {
+  std::vector<std::string> texts(3);
+  for (uint64_t line = 0; line < 30'000; ++line)
+    texts[line % 3] +=
+        fmt::format("https://example.org/news/{}/page-{}.html\n", line % 97, checksum({}, line) % 1000);
+  const TestFolder folder;
+  SpillCode code(texts[0], 1 << 30);
+  PagePool pool(kHugePageBytes);
+  const auto file =
+      std::make_shared<SpillFile>(SpillFile::Options{folder.path(), &code, false, false, 1 << 20});
+  SpilledLines spilled;
+  for (std::string& text : texts) {
+    HeldLines held{.bytes = text.size()};
+    for (size_t at = 0; at < text.size(); at += PagePool::kPageBytes) held.pages.push_back(&text[at]);
+    const bool packs = &text == &texts[1];
+    file->add(std::move(held), pool, spilled, packs);
+    EXPECT_EQ(spilled.first.bytes < text.size() / 8, packs);
+  }
+  file->finish();
+
+  std::string read(2 << 20, '\0');
+  read.resize(StoredLineReader({.spilled = {spilled}}, nullptr).read(read.data(), read.size()));
+  EXPECT_TRUE(read == texts[2] + texts[1] + texts[0]);
+}
+
 TEST(SortedInput, IsToldFromJoinedSortedFiles) {
   constexpr uint64_t kLines = 100'000;
-  const TestFolder folder;
+  TestFolder folder;
   for (const uint64_t run_lines : {kLines / 3, kLines}) {
     std::string text;
     for (uint64_t line = 0; line < kLines; ++line) text += fmt::format("{:079}\n", line % run_lines);
