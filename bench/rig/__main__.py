@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
+from .clickhouse import ClickHouse
 from .duckdb import DuckDb
 from .machines import Machines
 from .nights import NightlyInput, generated_nights, stored_nights
@@ -97,10 +98,12 @@ def _take_turns(
             if spark:
                 yield run_trial(spark, testbed, workload)
                 spark.discard()
-            if options.duckdb:
+            for peer, program in ((DuckDb, options.duckdb), (ClickHouse, options.clickhouse)):
+                if not program:
+                    continue
                 cores = {first + step for first in options.cores for step in range(options.cores_each)}
-                with _scratch(work, "duckdb", None) as folder:
-                    yield run_trial(DuckDb(options.duckdb, cores, workload, folder), None, workload)
+                with _scratch(work, peer.name, None) as folder:
+                    yield run_trial(peer(program, cores, workload, folder), None, workload)
 
 
 def _benchmark(options: argparse.Namespace) -> None:

@@ -97,6 +97,7 @@ def _add_contenders(parser: argparse.ArgumentParser) -> None:
         help="run Spark too, from a conda bin folder with pyspark, javac",
     )
     add("--duckdb", type=_path, metavar="PROGRAM", help="run DuckDB too, as one process on all nodes' cores")
+    add("--clickhouse", type=_path, metavar="DIR", help="likewise ClickHouse: the folder of npm's `chdb`")
     add("--spark-only", action="store_true")
     add("--spark-conf", type=_setting, action="append", default=[], metavar="KEY=VALUE")
 
@@ -118,7 +119,7 @@ def parse_options() -> argparse.Namespace:
         parser.set_defaults(**LIKE_FULL_SIZE)
     options = parser.parse_args()
     is_slowed = options.core_share < 1 or options.slow_nodes > 0 or options.disk_mb_s > 0
-    if is_slowed and (options.loopback or options.spark or options.duckdb):
+    if is_slowed and (options.loopback or options.spark or options.duckdb or options.clickhouse):
         parser.error("only the product's nodes in namespaces can be slowed")
     if not 0.1 <= options.core_share * (options.slow_share if options.slow_nodes else 1) <= 1:
         parser.error("each node needs between 0.1 and 1 of its cores")
