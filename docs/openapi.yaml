@@ -59,6 +59,17 @@ paths:
           description: The report
           content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/explain:
+    parameters: [{$ref: "#/components/parameters/job"}]
+    get:
+      summary: Where a job's time went. It asks every node, and waits up to 3 s for a silent one.
+      parameters:
+        - {name: link_mbit, in: query, schema: {type: integer}, description: "A node's link; by default the most that a median one has carried"}
+      responses:
+        "200":
+          description: The explanation
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/cancel:
     parameters: [{$ref: "#/components/parameters/job"}]
     post:
@@ -663,6 +674,55 @@ components:
       type: object
       required: [sort, replication, mirror, upkeep, load]
       additionalProperties: {type: integer}
+    Explanation:
+      $ref: "#/components/schemas/Job"
+      description: explain.md says how these are counted. Times are seconds from submission.
+      required: [measured_nodes, unmeasured, link_mbit, started, planned, to_verdict, to_mirror, phases, timeline]
+      properties:
+        measured_nodes: {type: integer}
+        unmeasured: {type: array, items: {type: string}}
+        link_mbit: {type: [number, "null"]}
+        started: {type: number, description: 0 while the job runs}
+        planned: {type: [number, "null"]}
+        to_verdict: {$ref: "#/components/schemas/Stretch"}
+        to_mirror: {oneOf: [{$ref: "#/components/schemas/Stretch"}, {type: "null"}], description: Null unless copies follow the commit}
+        phases:
+          type: array
+          items:
+            type: object
+            required: [phase, nodes, half, most, last, last_nodes]
+            properties:
+              phase: {enum: [read, sorted, ranges, mirror]}
+              nodes: {type: integer}
+              half: {type: [number, "null"]}
+              most: {type: [number, "null"]}
+              last: {type: [number, "null"]}
+              last_nodes:
+                type: array
+                items:
+                  type: object
+                  required: [name, seconds, cause, evidence]
+                  properties:
+                    cause: {enum: [fault, more work, slower disk, slower machine, slower link, more CPU, waiting]}
+        timeline:
+          type: array
+          description: Means over the nodes. The last three are shares of the step, and `cpu` is this program's part of `busy`.
+          items: {type: object, required: [until, mbit, busy, cpu, disk], additionalProperties: {type: number}}
+    Stretch:
+      type: object
+      description: What the nodes measure is null if none has measured the job.
+      required: [seconds, bytes_a_node, link_limit, core_limit, shares_until, shares, median_node]
+      properties:
+        seconds: {type: number}
+        bytes_a_node: {type: integer}
+        link_limit: {type: [number, "null"]}
+        core_limit: {type: [number, "null"]}
+        shares_until: {type: number}
+        shares:
+          type: [object, "null"]
+          required: [computing, sending, both, on_disk, waiting_for_start, waiting_for_plan, waiting_for_others]
+          additionalProperties: {type: number}
+        median_node: {type: [object, "null"], required: [cpu_seconds, disk_read_bytes, disk_written_bytes]}
     Report:
       $ref: "#/components/schemas/JobState"
       description: commands.md explains these fields, and some more.

@@ -68,6 +68,8 @@ def test_the_page_shows_a_real_cluster(browser, cluster):
     assert count(browser, ".bar .sort") == 1 and count(browser, ".columns > div") == 4
     assert count(browser, ".timeline > div") == 4 and count(browser, ".timeline .ranges") > 0
     assert "It was queued for" in text_of(browser, "times")
+    wait_for_text(browser, "usage", "Until 90% of the nodes were done")
+    assert count(browser, "#usage .chart") == 2 and "Ranges done" in text_of(browser, "usage")
     assert "urls table mirrored 20,000" in text_of(browser, "tables")
     assert "as version 1." in text_of(browser, "bytes") and "Built on" not in text_of(browser, "bytes")
     assert browser.find_element(By.CSS_SELECTOR, "#tables td:nth-child(7)").text == "1"

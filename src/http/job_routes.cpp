@@ -3,6 +3,7 @@
 #include "backup/commands.h"
 #include "base/clock.h"
 #include "base/duration.h"
+#include "client/explain/explanation.h"
 #include "client/job_json.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
@@ -263,6 +264,12 @@ void report(const ApiCall& call) {
   serve_listing(call, [&] { return report_json(call.client, job); });
 }
 
+void explain(const ApiCall& call) {
+  const uint64_t link_mbit = call.target.number("link_mbit").value_or(0);
+  const pb::JobView job = permitted(call, fetch_report(call.client, parse_job_id(call.names[0])));
+  serve_listing(call, [&] { return explain_job(call.client, job, link_mbit); });
+}
+
 void cancel(const ApiCall& call) {
   call.refuse_fields();
   if (!call.grant.tables.empty()) permitted(call, fetch_job(call.client, parse_job_id(call.names[0]), 0));
@@ -291,6 +298,11 @@ std::vector<Route> job_routes() {
            .parameters = {"wait"},
            .permits_itself = true},
           {.method = "GET", .path = "/v1/jobs/*/report", .serve = report, .permits_itself = true},
+          {.method = "GET",
+           .path = "/v1/jobs/*/explain",
+           .serve = explain,
+           .parameters = {"link_mbit"},
+           .permits_itself = true},
           {.method = "POST", .path = "/v1/jobs/*/cancel", .serve = cancel, .permits_itself = true}};
 }
 

@@ -52,6 +52,11 @@ constexpr auto kFiles = std::to_array<WebFile>({
         kScript,
 #include "http/web/times.js.inc"
     },
+    {
+        "/usage.js",
+        kScript,
+#include "http/web/usage.js.inc"
+    },
 });
 
 }  // namespace

@@ -6,6 +6,13 @@ export function element(tag, properties = {}, ...children) {
   return made;
 }
 
+export function drawing(tag, attributes, ...children) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.append(...children);
+  return made;
+}
+
 export const styled = (className, ...children) => element("span", { className }, ...children);
 export const note = (text) => element("p", { className: "note" }, text);
 

@@ -4,6 +4,7 @@ import { count, element, fill, plural, size, someOf, styled, table } from "./ele
 import { hasEnded, showBytes, showJobs } from "./jobs.js";
 import { showNodes } from "./nodes.js";
 import { showTimes } from "./times.js";
+import { showUsage } from "./usage.js";
 
 const REFRESH_MS = 2000;
 const ROUNDS_PER_REPORT = 5;
@@ -14,6 +15,7 @@ const main = document.querySelector("main");
 let timer;
 let round = 0;
 let report;
+let explanation;
 
 class Refused extends Error {}
 
@@ -73,6 +75,7 @@ function show(cluster, jobs, { tables, datasets }) {
   showJobs(jobs);
   showBytes(report);
   showTimes(report);
+  showUsage(explanation?.job === report?.job ? explanation : undefined);
   showTables(stored);
   const up = cluster.nodes.filter((node) => node.up).length;
   fill("headline", `${count(up)} of ${plural(cluster.nodes.length, "node")} up, led by ${cluster.leader}; ` +
@@ -86,6 +89,12 @@ async function reportFor(jobs) {
   const current = ["job", "state", "mirror_state"].every((field) => report?.[field] === job[field]);
   const moving = !hasEnded(job) || job.mirror_state === "running";
   return current && !(moving && round % ROUNDS_PER_REPORT === 0) ? report : get(`v1/jobs/${job.job}/report`);
+}
+
+// It too is a question to every node. One that is silent delays it by seconds, so the page does not wait.
+async function explain(explained) {
+  const fetched = await get(`v1/jobs/${explained.job}/explain`).catch(() => undefined);
+  if (explained.job === report?.job) showUsage((explanation = fetched));
 }
 
 function showFrame(trouble) {
@@ -105,6 +114,7 @@ async function refresh() {
     const [cluster, { jobs }, stored] = await Promise.all(["v1/cluster", "v1/jobs", "v1/tables"].map(get));
     const fetched = await reportFor(jobs);
     if (thisRound !== round) return;
+    if (fetched && (fetched !== report || (!explanation && round % ROUNDS_PER_REPORT === 0))) explain(fetched);
     report = fetched;
     show(cluster, jobs, stored);
     showFrame();
