@@ -703,7 +703,7 @@ components:
                   type: object
                   required: [name, seconds, cause, evidence]
                   properties:
-                    cause: {enum: [fault, more work, slower disk, slower machine, slower link, more CPU, waiting]}
+                    cause: {enum: [fault, more work, slower disk, slower machine, slower link, more CPU, waiting, unclear]}
         timeline:
           type: array
           description: Means over the nodes. The last three are shares of the step, and `cpu` is this program's part of `busy`.

@@ -42,3 +42,20 @@ And a core was busy for **111 s**: 66 in the process, 32 in the tunnel and kerne
 | A post of 100 lines, from one writer (7 posts) | **1.2 s** | 3.9 s | Two round trips and a sync, about 5 ms |
 | From 20 writers: 5 a second in all | **3.8 s** | 5.7 s | |
 | After one machine of the 500 was destroyed | | **None confirmed for 73 s** | |
+
+## Release 0.9.0, on 64 machines
+
+The same kind of machine, with 6 GB of generated URLs each. These are the figures of [`job explain`](job-explain.md), added to 0.9.0, from single runs that were read back exact, D included. [full-size-rig.md](full-size-rig.md) says what they mean for the rig.
+
+| Seconds | First night | Until mirrored | With disks of 150 MB/s each way | A merge of 2% |
+|---|---|---|---|---|
+| It took; the release itself, just before | **165.9**; 160.5 | **281.7**; 291.6 | **182.7** | **15.6**; 15.6 |
+| The limit: its bytes, spread evenly, at the links' full rate | **99** | 193 | 99 | 4.3 |
+| A core was busy for | 111 | 156 | 115 | 11.3 |
+| Input read: half of the machines / 90% / the last | 14 / 21 / **32** | | 43 / 44 / 46 | 0.6 / 0.8 / 0.9 |
+| Sorted | 86 / 115 / 131 | | 103 / 125 / 144 | The same |
+| Ranges done; or copies sent | 161 / 164 / 166 | 274 / 279 / 282 | 178 / 181 / 183 | 14.1 / 14.8 / 15.6 |
+| Up to the 90%: computing; sending; both | 11%; 36%; 38% | 0; 82%; 11% | 3%; 35%; 33% | 56%; 12%; 1% |
+| On disk | 1% | 0 | **24%** | 0 |
+| Waiting for the plan; for other machines | **11%**; 3% | 0; 6% | 1%; 4% | 7%; 24% |
+| Why the last were last | Slower machines read and sorted last. The last owners had 6% more bytes | Up to 9% more to send | The same as the first night | Up to a fifth more CPU |
