@@ -7,12 +7,24 @@
 
 namespace prefixsort {
 
+// Asking the threads takes most of a millisecond. So an idle node never does, and one with little to do only
+// now and then.
 double BusyCores::share(double passed_ms, double cpu_ms, unsigned cores) {
-  const double room_ms = passed_ms * cores;
-  // Asking takes half a millisecond, which an idle node is spared.
   constexpr double kIdleShare = 0.02;
-  if (cpu_ms < kIdleShare * passed_ms) return cpu_ms / room_ms;
+  constexpr double kLittleShare = 0.2;
+  constexpr double kLongestGapMs = 2000;
+  unasked_ms_ += passed_ms;
+  unasked_cpu_ms_ += cpu_ms;
+  if (cpu_ms < kIdleShare * passed_ms) return cpu_ms / passed_ms / cores;
+  if (cpu_ms > kLittleShare * passed_ms || unasked_ms_ > kLongestGapMs) {
+    busy_per_cpu_ms_ = unasked_ms_ * ask(unasked_ms_, unasked_cpu_ms_, cores) / unasked_cpu_ms_;
+    unasked_ms_ = unasked_cpu_ms_ = 0;
+  }
+  return std::min(1.0, std::max(busy_per_cpu_ms_, 1.0 / cores) * cpu_ms / passed_ms);
+}
 
+double BusyCores::ask(double passed_ms, double cpu_ms, unsigned cores) {
+  const double room_ms = passed_ms * cores;
   std::map<int, uint64_t> before_ms = std::exchange(ready_ms_, thread_ready_ms());
   std::vector<double> rises_ms;
   for (const auto& [thread, ms] : ready_ms_)

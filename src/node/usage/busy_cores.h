@@ -15,6 +15,11 @@ class BusyCores {
   double share(double passed_ms, double cpu_ms, unsigned cores);
 
  private:
+  double ask(double passed_ms, double cpu_ms, unsigned cores);
+
+  double unasked_ms_ = 0;
+  double unasked_cpu_ms_ = 0;
+  double busy_per_cpu_ms_ = 0;
   std::map<int, uint64_t> ready_ms_;  // by thread
   CoreTicks ticks_;
 };
