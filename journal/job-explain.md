@@ -51,7 +51,14 @@ The merge's shares differ because its steps are a quarter of a second and not on
 
 ## Cost
 
-COST
+Merges of one line on four local nodes, in turns with and without the readings, on a busy machine. Each pair is of fresh clusters, which differ by more than the readings cost:
+
+| Median ms, without; with | 67.8; 70.8 | 76.2; 76.9 | 84.5; 77.3 | 60.5; 65.5 | 69.2; 67.5 |
+|---|---|---|---|---|---|
+| All nodes' CPU ms a job | 37.7; 44.9 | 40.4; 38.0 | 43.9; 44.0 | 39.4; 40.7 | 42.9; 44.8 |
+
+The means are 71.6 ms for both. An idle node took 7.36 and 7.38 ms of CPU a second. The threads are asked four times a second only while the process uses a fifth of a core, and else every two seconds at most.
+The runs on real machines were made before that change.
 
 ## Next
 

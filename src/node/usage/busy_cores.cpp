@@ -7,7 +7,7 @@
 
 namespace prefixsort {
 
-// Asking the threads takes most of a millisecond. So an idle node never does, and one with little to do only
+// Asking the threads reads a file for each. So an idle node never does, and one with little to do only
 // now and then.
 double BusyCores::share(double passed_ms, double cpu_ms, unsigned cores) {
   constexpr double kIdleShare = 0.02;
