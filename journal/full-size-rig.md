@@ -57,3 +57,7 @@ The real cap was 150 MB/s of reads and as much again of writes. So reading and s
 and no cache. It is the harsher of the two: `--disk-mb-s 300` should give the same reading phase as those machines, which was not tried.
 
 The quota of control groups v2 is written from the kernel's manual. Only v1 was run.
+
+## A second question: the flat 80 Mbit/s
+
+Is it the origins that no owner happens to be calling, so that more and smaller calls, or a longer queue, would fill the links? Twelve nodes cannot show that, since each then calls nearly all others.

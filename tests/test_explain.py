@@ -26,7 +26,7 @@ def test_it_agrees_with_the_report_and_costs_the_job_nothing(shared_cluster):
     assert (told["measured_nodes"], told["unmeasured"], told["link_mbit"]) == (4, [], 8)
     verdict = told["to_verdict"]
     assert verdict["seconds"] == report["seconds"] and abs(sum(verdict["shares"].values()) - 1) < 0.01
-    assert abs(4 * verdict["bytes_a_node"] - report["bytes"]["sort"] - report["bytes"]["replication"]) < 20_000
+    assert abs(4 * verdict["bytes_a_node"] - report["bytes"]["sort"] - report["bytes"]["replication"]) < 4
     assert abs(verdict["link_limit"] - verdict["bytes_a_node"] / 1e6) < 0.001
     assert told["to_mirror"]["seconds"] == report["phases"]["mirrored"] == told["timeline"][-1]["until"]
     assert 0 < phases(told)["read"]["half"] <= phases(told)["ranges"]["last"] <= report["seconds"]
@@ -47,13 +47,14 @@ def test_failed_jobs_and_wrong_questions(shared_cluster):
     api.get(f"/v1/jobs/{job}/explain?link_mbit=fast", status=400)
 
 
-def test_it_outlasts_a_leader_and_names_a_paused_node(cluster):
+def test_it_outlasts_a_leader_and_names_the_nodes_that_it_lacks(cluster):
     for node in range(4):
         (cluster.inputs / f"n{node}.txt").write_bytes(as_lines(urls(20_000)))
     leader = cluster.leader()
     paused = next(node for node in ["n3", "n2"] if node != leader)
     cluster.pause(paused)
-    job = cluster.run("submit", "t", "--local", cluster.inputs / "{node}.txt", "--detach").stdout.decode().strip()
+    detached = cluster.run("submit", "t", "--local", cluster.inputs / "{node}.txt", "--detach")
+    job = detached.stdout.decode().strip()
     wait_until(lambda: cluster.json("job", "status", job, "--json")["seconds"] > 3, "the job to wait")
     running = explain(cluster, job)
     assert (running["state"], running["unmeasured"]) == ("running", [paused])

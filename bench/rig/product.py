@@ -38,6 +38,7 @@ class Product:
     workload: Workload
     work: Path
     change: Change | None = None  # if set, the next sort is a merge
+    has_removed: bool = False  # a merge has, so a later night may bring a key back
     pids: list[int] = field(default_factory=list)  # of the nodes, once they are ready
 
     def on_client(self, command: Command) -> Command:
@@ -70,6 +71,9 @@ class Product:
         if self.change:
             removals = [f"--remove={path}" for path in self.change.removed]
             job = ["merge", TABLE, "--local", self.change.added, *removals]
+            self.has_removed |= bool(removals)
+        elif self.has_removed and "--undo-removals" in run([self.binary, "submit", "--help"]):
+            choices.append("--undo-removals")
         trial.cpu_seconds = -cpu_seconds(self.pids)
         run(self.command(*job, "--report", report, *choices))
         trial.commit_cpu_seconds = trial.cpu_seconds + cpu_seconds(self.pids)
