@@ -136,6 +136,36 @@ def test_only_new_takedowns_and_removals_make_a_night_sort(nights, tmp_path):
     night("", 4, b"nothing")
 
 
+def test_a_merge_under_a_takedown_makes_no_night_sort(nights):
+    hidden = b"org,example,host7)"
+    nights.cluster.run("takedown", "add", nights.name, "--prefix", hidden.decode())
+    everything = list(nights.keys)
+
+    def night(why_sorted, seed):
+        everything.extend(links(500, seed))
+        kept = [key for key in everything if not key.startswith(hidden)]
+        assert nights.expect(why_sorted, everything, kept=kept)["dropped"]["removed"] == len(everything) - len(kept)
+
+    def merge(keys):
+        everything.extend(keys)
+        nights.write("merged", keys)
+        nights.cluster.run("merge", nights.name, *nights.words("local", "merged"))
+        nights.keys += keys
+        for path in nights.folder.glob("*.merged"):
+            path.unlink()
+
+    night("removals or takedowns", 2)
+    merge(links(300, seed=3, host=8))
+    merge(links(300, seed=4, host=9))
+    night("", 5)
+    night("", 6)
+    # What a merge has added under the takedown must go, as it would from scratch.
+    merge(links(300, seed=7))
+    night("", 8)
+    night(NO_HASHES, 9)
+    night("", 10)
+
+
 def test_hashes_go_with_their_table(cluster):
     nights = StayingNights(cluster, "t")
     nights.write("keys", links(40_000))

@@ -29,9 +29,33 @@ uint64_t keeps_hashes_for(const pb::JobRecord& record) {
   return checksum(spec.table()) | 1;
 }
 
+std::optional<uint64_t> most_removed_bytes(const JobSetting& job) {
+  if (!job.base || !job.has_new_removals()) return 0;
+  const pb::JobRecord& earlier = job.base->version.record;
+  const pb::JobSpec& spec = job.record.spec();
+  const bool has_new_list =
+      !spec.removals_digest().empty() && spec.removals_digest() != earlier.spec().removals_digest();
+  if (spec.merge() || has_new_list ||
+      !std::ranges::includes(to_ids(earlier.base_takedowns()), to_ids(job.record.takedowns())))
+    return std::nullopt;
+  return earlier.merged_bytes();
+}
+
+void note_merged_bytes(pb::JobRecord& merge, const pb::JobRecord& base, uint64_t bytes) {
+  const pb::IdSet& takedowns = base.spec().merge() ? base.base_takedowns() : base.takedowns();
+  if (takedowns.stretches().empty()) return;
+  *merge.mutable_base_takedowns() = takedowns;
+  merge.set_merged_bytes(base.merged_bytes() + bytes);
+}
+
+// A key's loss takes its own prefix from D, and at most its length from each neighbour's.
+uint64_t prefixes_left(const Base& base, uint64_t gone_bytes) {
+  return base.prefix_sum - std::min(base.prefix_sum, 3 * gone_bytes);
+}
+
 bool can_sift(const JobSetting& job) {
   if (!job.base || !job.may_use_base() || job.extends_base() || job.needs_all_keys) return false;
-  return has_all_hashes(job, *job.base) && !job.has_new_removals() && !was_flooded(*job.base);
+  return has_all_hashes(job, *job.base) && most_removed_bytes(job) && !was_flooded(*job.base);
 }
 
 bool accept_sifted(const JobSetting& job, SourceSet& source_set) {
@@ -49,8 +73,9 @@ bool accept_sifted(const JobSetting& job, SourceSet& source_set) {
   // A key that has moved costs as much as 16 fingerprints and more.
   if (!job.base || kept_keys != job.base->version.totals().keys || dropped.keys > kept_keys / 16)
     return false;
-  // A key's loss takes its own prefix from D, and at most its length from each neighbour's.
-  source_set.prefix_credit += job.base->prefix_sum - std::min(job.base->prefix_sum, 3 * dropped.bytes);
+  const std::optional<uint64_t> removed_bytes = most_removed_bytes(job);
+  if (!removed_bytes) return false;
+  source_set.prefix_credit += prefixes_left(*job.base, dropped.bytes + *removed_bytes);
   source_set.dropped_list_bytes = dropped.keys * (sizeof(Hash128) + 4);
   // The job can do without a text model, but not without the base's ranges.
   Sizing sizing = size_job(source_set, job.shape());
@@ -64,7 +89,7 @@ std::string why_not_sifted(const JobSetting& job, const Ids& sources) {
   if (!job.base || job.extends_base()) return {};
   if (keeps_hashes_for(job.record) == 0)
     return "nodes keep hashes only of --local input, without -u or --mirror never";
-  if (job.has_new_removals()) return "it has removals or takedowns that the version before had not";
+  if (!most_removed_bytes(job)) return "it has removals or takedowns that the version before had not";
   if (!has_all_hashes(job, *job.base)) return "not every node had the hashes of the version before";
   if (was_flooded(*job.base)) return "the version before had ranges of mostly new keys";
   const auto is_sifted = [&](uint64_t source) {

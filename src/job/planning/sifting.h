@@ -11,6 +11,13 @@ namespace prefixsort {
 // The number of the table, if the origins should keep the hashes of tonight's keys, or else 0. Those must be
 // the version's keys, one for one.
 uint64_t keeps_hashes_for(const pb::JobRecord& record);
+// The most bytes of the base's keys that tonight's removals may take, if that is known. A merge obeys no
+// takedown, so those that the submit before it left out can still cover what it added.
+std::optional<uint64_t> most_removed_bytes(const JobSetting& job);
+// Notes that for later nights, in the record of a merge that has added so many bytes.
+void note_merged_bytes(pb::JobRecord& merge, const pb::JobRecord& base, uint64_t bytes);
+// The least that the base's keys add to D, if so many bytes of them go.
+uint64_t prefixes_left(const Base& base, uint64_t gone_bytes);
 // Whether the hashes that the origins have listed make up the base.
 bool can_sift(const JobSetting& job);
 // Completes a source set, if any of its sources is sifted. Returns false if it is then of no use, or would

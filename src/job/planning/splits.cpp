@@ -97,7 +97,8 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits, size_t s
     for (const std::string& pattern : inputs_of(job_.record.spec())) command.add_patterns(pattern);
     *command.mutable_listing() = *listing(splits.front());
     command.set_secret(job_.input.secret());
-    if (!job_.removes_from_base()) command.set_keep_for(keeps_hashes_for(job_.record));
+    // If a takedown does take a key of the base, the hashes outnumber the table, and so are not used.
+    if (!job_.extends_base() || most_removed_bytes(job_)) command.set_keep_for(keeps_hashes_for(job_.record));
     if (job_.extends_base()) command.set_extends_job(job_.record.base_job());
     command.set_skip_cdx_header(job_.record.spec().skip_cdx_header());
     return command;

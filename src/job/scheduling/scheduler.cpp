@@ -325,6 +325,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   if (source_set.is_sifted() && whole_keys) {
     run.mutable_update()->set_extends_base(true);
     run.mutable_update()->set_sieve_secret(source_set.sieve_secret);
+    run.set_has_removals(job_.has_new_removals());
   }
   Work& work = start(std::move(command), number, attempt);
   work.updates = whole_keys;

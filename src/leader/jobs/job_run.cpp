@@ -230,6 +230,9 @@ void JobRun::commit(const auto& scheduler) {
   change.put("manifest", record_.id(), layer);
   if (job_.base && uses_base()) {
     note_base(job_.base->version.record);
+    if (record_.spec().merge())
+      note_merged_bytes(record_, job_.base->version.record,
+                        job_.files.attempts.at(winners.front()).metadata.input().totals().bytes());
     if (!machine_.restorer()) {
       report_.set_files_unused(file_list_.why_unused());
       report_.set_hashes_unused(why_not_sifted(job_, machine_.sources()));

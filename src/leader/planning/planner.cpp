@@ -91,8 +91,8 @@ void Planner::begin(const SourceSet& source_set) {
   Draft& draft = draft_.emplace(source_set, job_.may_use_base());
   job_.report.set_sorted_ms(job_.age_ms());
   *job_.report.mutable_input() = source_set.input;
-  if (job_.base && job_.extends_base() && !job_.removes_from_base())
-    draft.source_set.prefix_credit += job_.base->prefix_sum;
+  if (const auto removed_bytes = most_removed_bytes(job_); job_.base && job_.extends_base() && removed_bytes)
+    draft.source_set.prefix_credit += prefixes_left(*job_.base, *removed_bytes);
   draft.source_set.prefix_credit += job_.record.base_credit();
   draft.listed_credit = source_set.prefix_credit;
   size_and_train(draft);
