@@ -85,6 +85,8 @@ bool holds_up(Layers other, Layers stack) {
 
 }  // namespace
 
+bool removes_keys(const LayerStack& stack) { return first_removal(stack) < stack.size(); }
+
 size_t deltas_to_merge(Layers stack, bool at_any_size) {
   const std::vector<Tier> tiers = tiers_of(stack, at_any_size);
   const size_t deltas = tiers.empty() ? 0 : tiers.back().end - tiers.back().begin;

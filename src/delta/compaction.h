@@ -47,4 +47,7 @@ struct Compaction {
 // Takes the stacks of all segments that rest on one base.
 std::vector<Compaction> plan_compactions(std::span<const LayerStack> stacks, bool may_purge = true);
 
+// Only then can the passing of time change its plan.
+bool removes_keys(const LayerStack& stack);
+
 }  // namespace prefixsort

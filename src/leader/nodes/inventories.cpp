@@ -72,11 +72,12 @@ void Inventories::take(NodeId node, const pb::Inventory& inventory) {
   state.version = inventory.version();
   state.ahead.erase(state.ahead.begin(), state.ahead.upper_bound(state.version));
   // What it says of a file is older than a receipt that is still ahead, so that must be heard again.
-  const auto undo = [&](const pb::FileName& name) {
-    std::erase_if(state.ahead, [key = to_key(name)](const auto& entry) { return entry.second == key; });
-  };
-  std::ranges::for_each(inventory.removed(), undo);
-  std::ranges::for_each(inventory.added(), undo, &pb::FileInfo::name);
+  if (!state.ahead.empty()) {
+    std::set<FileKey> named;
+    for (const pb::FileName& name : inventory.removed()) named.insert(to_key(name));
+    for (const pb::FileInfo& info : inventory.added()) named.insert(to_key(info.name()));
+    std::erase_if(state.ahead, [&](const auto& entry) { return named.contains(entry.second); });
+  }
   for (const pb::FileName& name : inventory.removed()) {
     state.relisted.erase(to_key(name));
     index_.remove(node, name);

@@ -231,19 +231,37 @@ void Compactor::sweep_bundles() {
   next_sweep_ms_ = steady_ms() + std::max(hastened(kPurgeDelayMs), kPurgeShare * (steady_ms() - began_ms));
 }
 
-bool Compactor::pass() {
-  sweep_bundles();
-  const uint64_t version = node_.store.version();
-  if ((version == seen_version_ && steady_ms() < retry_ms_) || steady_ms() < next_plan_ms_) return false;
-  const int64_t began_ms = steady_ms();
+std::vector<Compaction> Compactor::make_plan(bool may_purge) {
   std::vector<Compaction> plan;
-  const bool may_purge = began_ms >= next_purge_ms_;
-  for (const FileKey& base : node_.store.bases())
-    std::ranges::copy(plan_compactions(node_.store.stacks_on(base), may_purge), std::back_inserter(plan));
+  for (const FileKey& base : std::exchange(unsettled_, {})) {
+    const std::vector<LayerStack> stacks = node_.store.stacks_on(base);
+    const std::vector<Compaction> due = plan_compactions(stacks, may_purge);
+    std::ranges::copy(due, std::back_inserter(plan));
+    if (!due.empty()) unsettled_.insert(base);
+    if (std::ranges::any_of(stacks, removes_keys)) purgeable_.insert(base);
+  }
   // Flattening all that is ripe can take hours, and the merges that come due meanwhile must not wait for it.
   std::ranges::sort(plan, {}, [](const Compaction& one) {
     return std::tuple(one.flattens, one.purges, -one.age_ms, one.layer);
   });
+  return plan;
+}
+
+bool Compactor::pass() {
+  sweep_bundles();
+  const int64_t began_ms = steady_ms();
+  if (began_ms < next_plan_ms_) return false;
+  std::set<FileKey> changed = node_.store.take_changed_bases();
+  has_changes_ |= !changed.empty();
+  unsettled_.merge(changed);
+  if (began_ms >= next_look_ms_) {
+    constexpr int64_t kLookMs = 20'000;
+    next_look_ms_ = began_ms + hastened(kLookMs);
+    has_changes_ |= failed_passes_ == 0;
+    unsettled_.merge(purgeable_);
+  }
+  if (!has_changes_ && began_ms < retry_ms_) return false;
+  const std::vector<Compaction> plan = make_plan(began_ms >= next_purge_ms_);
   MergedDeltas merged(node_.store);
   next_plan_ms_ = steady_ms() + (20 * (steady_ms() - began_ms));
   const int64_t stale_ms = std::max(next_plan_ms_, steady_ms() + 1000);
@@ -269,13 +287,12 @@ bool Compactor::pass() {
   }
   has_failed |= !merged.flush();
   if (put_off) return false;
-  seen_version_ = version;
+  has_changes_ = false;
   // A disk gets room without any change to the store. A slow failure must not keep a core busy.
   failed_passes_ = has_failed ? failed_passes_ + 1 : 0;
   const int64_t pause_ms =
       std::max(int64_t{1000} << std::min(failed_passes_, 5U), 20 * (steady_ms() - began_ms));
-  constexpr int64_t kLookMs = 20'000;  // purges come due by the clock alone
-  retry_ms_ = steady_ms() + (has_failed ? pause_ms : hastened(kLookMs));
+  retry_ms_ = has_failed ? steady_ms() + pause_ms : INT64_MAX;
   return false;
 }
 

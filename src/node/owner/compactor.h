@@ -19,20 +19,24 @@ class Compactor {
  public:
   explicit Compactor(NodeContext& node) : node_(node) {}
 
-  // Starts a pass over the store, if that has changed since the last one, or work may have come due.
+  // Starts a pass over the stacks that have changed since the last one, or whose work may have come due.
   void step();
 
  private:
   // Returns whether it should be followed by another at once.
   bool pass();
+  std::vector<Compaction> make_plan(bool may_purge);
   void pace_purges(int64_t took_ms);
   void sweep_bundles();
 
   NodeContext& node_;
   std::atomic<bool> running_ = false;
-  uint64_t seen_version_ = 0;
+  std::set<FileKey> unsettled_;  // bases that had work at the last look, or have changed since
+  std::set<FileKey> purgeable_;  // under deltas that remove keys, so their work may come due by the clock
+  bool has_changes_ = false;
   unsigned failed_passes_ = 0;  // in a row
   int64_t retry_ms_ = INT64_MAX;
+  int64_t next_look_ms_ = 0;
   int64_t next_purge_ms_ = INT64_MIN;
   uint64_t swept_version_ = 0;
   int64_t next_sweep_ms_ = steady_ms() + hastened(kPurgeDelayMs);

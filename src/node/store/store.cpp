@@ -410,6 +410,18 @@ std::vector<FileKey> Store::bases() const {
   return bases;
 }
 
+std::set<FileKey> Store::take_changed_bases() {
+  const std::lock_guard lock(mutex_);
+  std::set<FileKey> bases;
+  for (const FileKey& key : std::exchange(stirred_, {})) {
+    const Stored* layer = find(key);
+    while (layer != nullptr && layer->parent()) layer = find(layer->parent());
+    if (layer != nullptr && layer->is_readable && !deltas_on(layer->key()).empty())
+      bases.insert(layer->key());
+  }
+  return bases;
+}
+
 std::vector<FileKey> Store::bundled() const {
   const std::lock_guard lock(mutex_);
   std::vector<FileKey> deltas;
@@ -603,7 +615,10 @@ void Store::put_unasked(Stored stored) {
 }
 
 void Store::subtract(const Stored& stored) {
-  if (stored.parent()) deltas_.erase({*stored.parent(), stored.key()});
+  if (const std::optional<FileKey> parent = stored.parent()) {
+    deltas_.erase({*parent, stored.key()});
+    stirred_.insert(*parent);
+  }
   stored_bytes_ -= stored.info.bytes();
   unknown_parents_.erase(stored.key());
 }
@@ -628,6 +643,7 @@ void Store::list(Stored& stored) {
   added_.erase(stored.version);
   stored.listed_as = name;
   added_[stored.version = ++version_] = stored.key();
+  stirred_.insert(stored.key());
   for (const FileKey& key : deltas_on(stored.key())) {
     Stored& delta = files_.at(key);
     if (delta.is_readable != can_read(delta)) list(delta);

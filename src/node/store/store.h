@@ -101,6 +101,8 @@ class Store {
   // The whole files that deltas rest on, and the stacks of the listed segments that need one, itself
   // included.
   std::vector<FileKey> bases() const;
+  std::set<FileKey>
+  take_changed_bases();  // those on which any layer has come, gone or changed since the last call
   std::vector<LayerStack> stacks_on(const FileKey& base) const;
   std::vector<FileKey> bundled() const;  // the readable deltas that share a file
 
@@ -256,6 +258,7 @@ class Store {
   std::map<uint64_t, FileKey> removed_;           // by version, until the leader has seen it
   std::set<FileKey> withheld_;                    // needs `mutex_`
   std::set<FileKey> unknown_parents_;
+  std::set<FileKey> stirred_;  // listed anew, or left by a delta; needs `mutex_`
   // The size and time of each file that is not a copy, when `rescan` last looked at it. Only that uses it.
   std::map<Path, std::string> looked_at_;
   bool holds_unused_layers_ = true;
