@@ -52,6 +52,7 @@ class TailedMedium : public Medium {
   }
 
   const Path& path() const override { return whole_->path(); }
+  const File* file() const override { return whole_->file(); }
   uint64_t size() const override { return size_; }
   void read_at(uint64_t offset, char* out, size_t size) const override {
     if (offset < size_ - tail_.size()) return whole_->read_at(offset, out, size);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "delta/base_matcher.h"
+#include "delta/blocks_ahead.h"
 #include "delta/part_seeker.h"
 #include "delta/prefix_tracker.h"
 #include "exchange/key_record.h"
@@ -273,6 +274,7 @@ void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals,
     const uint64_t found = start ? seeker.ordinals_of(*start).begin : base_.keys();
     return found < base_.keys() ? std::optional<std::string>(seeker.key_at(found)) : std::nullopt;
   };
+  BlocksAhead ahead(base_.bottom(), added_);
   KeyRecordCursor added(added_);
   bool has_added = added.next();
   if (has_added && added.entry().key < options_.bounds.from) fail_on_order();
@@ -283,6 +285,7 @@ void RangeUpdate::apply_by_seeks(DeltaWriter& delta, const Removals* removals,
     if (is_suspect && (!has_added || *suspect != added.entry().key)) {
       visit(*suspect, 0);
     } else {
+      ahead.step();
       visit(added.entry().key, added.entry().count);
       has_added = added.next();
     }
