@@ -47,7 +47,9 @@ void Accounts::count_samples(uint64_t job, uint64_t bytes) {
 UsageLog::Work Accounts::begin_range(uint64_t job, uint64_t range) {
   open(job);
   const std::lock_guard lock(mutex_);
-  accounts_[job].ranges.insert(range);
+  std::vector<bool>& begun = accounts_[job].ranges;
+  if (range >= begun.size()) begun.resize(range + 1);
+  begun[range] = true;
   return usage_.begin(job, WorkPhase::kRanges);
 }
 
@@ -103,8 +105,11 @@ void Accounts::save(uint64_t job, std::optional<Counter> only_if_sent) {
   const Account account = found->second;
   lock.unlock();
   pb::Counts counts = read_counts(job, account, [](NodeId) { return true; });
-  *counts.mutable_own()->mutable_ranges_begun() =
-      to_id_set(Ids(account.ranges.begin(), account.ranges.end()));
+  Ids begun;
+  for (size_t range = 0; range < account.ranges.size(); ++range) {
+    if (account.ranges[range]) begun.push_back(range);
+  }
+  *counts.mutable_own()->mutable_ranges_begun() = to_id_set(begun);
   try {
     saved_.save(job, counts, [this](uint64_t other) {
       const std::lock_guard looking(mutex_);
@@ -150,7 +155,7 @@ void Accounts::forget_old(const std::function<bool(uint64_t)>& has_files) {
     const uint64_t job = old_.emplace_back(ended_.front());
     Account& account = accounts_.at(job);
     account.carried = traffic_of(job, account);
-    account.ranges.clear();
+    account.ranges = std::vector<bool>();
     network_.meter().forget(job);
   }
   // Each call follows the end of one job at most, so a few looks keep up.

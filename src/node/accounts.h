@@ -49,7 +49,7 @@ class Accounts {
     Gauges start;
     std::optional<Gauges> end;
     uint64_t sample_bytes = 0;
-    std::set<uint64_t> ranges;  // that it has begun to own
+    std::vector<bool> ranges;  // whether it has begun to own each
     Traffic saved;
     Traffic carried;  // what the meter has forgotten
   };
