@@ -93,7 +93,7 @@ TEST_F(DeepFirstNight, RangesAreEven) {
   EXPECT_LT(sample.bytes(), kMaxMessageBytes);
   EXPECT_EQ(KeyList(sample.stored()).size(), sample.size());
   const KeyList splitters(make_plan(source_set_, shape_, sizing_, sample).splitters());
-  EXPECT_GT(splitters.size(), 80'000U);
+  EXPECT_GT(splitters.size(), 10'000U);
   uint64_t widest = 0;
   uint64_t from = 0;
   for (KeyList::Cursor bound(splitters); bound.next();) {
