@@ -6,7 +6,7 @@
 namespace prefixsort {
 
 // Has the disk fetch the blocks in which some keys lie, a little before they are sought. A seek that waits
-// for its own block keeps one read in flight, and an SSD then gives a tenth of what it can.
+// for its own block keeps one read in flight, and an SSD needs dozens.
 class BlocksAhead {
  public:
   // Both must outlive it. The file must be indexed, and the buffer has KeyRecords.
@@ -16,11 +16,13 @@ class BlocksAhead {
   void step();
 
  private:
+  bool is_cached(uint64_t offset) const;
   void fetch(uint64_t begin, uint64_t end) const;
 
   const File* file_;  // null in a bundle, whose members are small
   StoredBlockCursor blocks_;
   KeyRecordCursor keys_;
+  bool has_missed_ = false;
   size_t lead_ = 0;  // keys whose blocks have been asked for, but that have not been sought
 };
 
