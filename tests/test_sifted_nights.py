@@ -144,7 +144,8 @@ def test_a_merge_under_a_takedown_makes_no_night_sort(nights):
     def night(why_sorted, seed):
         everything.extend(links(500, seed))
         kept = [key for key in everything if not key.startswith(hidden)]
-        assert nights.expect(why_sorted, everything, kept=kept)["dropped"]["removed"] == len(everything) - len(kept)
+        report = nights.expect(why_sorted, everything, kept=kept)
+        assert report["dropped"]["removed"] == len(everything) - len(kept)
 
     def merge(keys):
         everything.extend(keys)
