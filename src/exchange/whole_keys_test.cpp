@@ -1,5 +1,4 @@
 // Slices that go as whole keys in one round, alone and among slices that cannot pay for that.
-#include "exchange/owner/kept_slices.h"
 #include "exchange/planning/training.h"
 #include "exchange/test_exchange.h"
 
@@ -52,45 +51,6 @@ TEST(WholeKeys, SegmentsEqualThoseMadeFromHeads) {
   }
   EXPECT_GT(whole_ranges, 20U);
   EXPECT_GT(mixed_ranges, 20U);
-}
-
-TEST(WholeKeys, AnAttemptAsksForNoSliceThatAStoppedOneHasKept) {
-  size_t kept_slices = 0;
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    SCOPED_TRACE(seed);
-    const Origins origins = seed % 2 == 0 ? awkward_origins(seed) : cdx_origins(seed);
-    TestExchange exchange(origins, seed);
-    if (seed % 2 == 1) exchange.options.packing.model = cdx_model();
-    exchange.options.packing.whole_keys = true;
-    TestChannel unbroken = exchange.channel();
-    const auto expected = exchange.pull(unbroken);
-
-    TestChannel first = exchange.channel();
-    first.change_reply = [left = Random(seed)() % unbroken.calls.size()](auto&&...) mutable {
-      if (left-- == 0) fail(Fault::kCancelled, "stopped");
-    };
-    KeptSlices kept(exchange.budget);
-    try {
-      first.gather(kept);
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): unless it stops in a later step
-    }
-    kept.keep_only_whole();
-    std::set<size_t> taken;
-    for (size_t at = 0; at < origins.size(); ++at) {
-      if (kept.has(at)) taken.insert(at);
-    }
-
-    TestChannel second = exchange.channel();
-    second.gather(kept);
-    RangePull range(second, kept, exchange.budget, exchange.options.packing);
-    range.settle_order(exchange.options.bounds);
-    const auto pulled = exchange.merge(range);
-    expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));
-    ASSERT_EQ(read_order(*pulled.segment), read_order(*expected.segment));
-    for (const TestChannel::Call& call : second.calls) EXPECT_FALSE(taken.contains(call.position));
-    kept_slices += taken.size();
-  }
-  EXPECT_GT(kept_slices, 100U);
 }
 
 TEST(WholeKeys, HundredsOfSlicesKeepTheirOrderWithOrWithoutHeadsAmongThem) {

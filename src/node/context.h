@@ -106,7 +106,6 @@ struct NodeContext {
   std::atomic<NodeId> waiting_on = kNoNode;
   std::atomic<uint32_t> waiting_ranges = 0;
   std::atomic<NodeId> cut_from = kNoNode;
-  std::atomic<int64_t> serving_wait_ms = 0;
 };
 
 }  // namespace prefixsort

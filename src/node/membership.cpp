@@ -96,7 +96,6 @@ pb::Heartbeat Membership::take_heartbeat() {
   beat.set_waiting_on(node_.waiting_on.exchange(kNoNode));
   beat.set_waiting_ranges(node_.waiting_ranges);
   beat.set_cut_from(node_.cut_from.exchange(kNoNode));
-  beat.set_serving_wait_ms(static_cast<uint32_t>(node_.serving_wait_ms.exchange(0)));
   beat.set_bottleneck(bottleneck_);
   beat.set_tasks(static_cast<uint32_t>(node_.tasks.count()));
   beat.set_connections(static_cast<uint32_t>(node_.network.statistics().connections));

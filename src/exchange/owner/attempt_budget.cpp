@@ -79,9 +79,8 @@ void AttemptBudget::add(uint64_t bytes) {
 }
 
 bool AttemptBudget::repeats(Counter counter) const {
-  return counter == Counter::kSort
-             ? spending_.certain_bytes() + taken_over_bytes_ < funds_.earlier().certain_bytes()
-             : seen_copy_bytes_ < funds_.earlier().copy_bytes();
+  return counter == Counter::kSort ? spending_.certain_bytes() < funds_.earlier().certain_bytes()
+                                   : seen_copy_bytes_ < funds_.earlier().copy_bytes();
 }
 
 pb::RunningAttempt AttemptBudget::so_far() const {

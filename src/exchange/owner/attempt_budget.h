@@ -56,7 +56,6 @@ class AttemptBudget {
   void uncount(uint64_t bytes) { count(-bytes); }
   // Whether earlier attempts had got further with this kind of bytes.
   bool repeats(Counter counter) const;
-  void take_over(uint64_t bytes) { taken_over_bytes_ += bytes; }  // of their sorting bytes
 
   bool prepaid() const { return funds_.prepaid(); }
   bool ample() const { return funds_.ample(); }
@@ -70,7 +69,6 @@ class AttemptBudget {
   uint64_t owed_bytes_ = 0;
   pb::Spending spending_;
   uint64_t seen_copy_bytes_ = 0;
-  uint64_t taken_over_bytes_ = 0;
   std::atomic<uint64_t> certain_bytes_ = 0;
   std::atomic<uint64_t> granted_bytes_;
 };

@@ -10,22 +10,16 @@ KeptSlices::KeptSlices(SpillBudget& budget)
     : no_memory_{.free_bytes = 0, .chunk_bytes = budget.chunk_bytes, .folder = budget.folder},
       in_memory_(budget, Scratch::Habit::kFrugal) {}
 
-void KeptSlices::drop_if(const std::function<bool(uint64_t, const Slice&)>& is_dropped) {
-  std::erase_if(slices_, [&](const auto& entry) {
-    if (!is_dropped(entry.first, entry.second)) return false;
-    complete_slices_ -= entry.second.complete ? 1 : 0;
-    bytes_ -= entry.second.bytes;
-    return true;
-  });
-}
-
 void KeptSlices::set_sources(Ids sources) {
   sources_ = std::move(sources);
-  drop_if([&](uint64_t source, const Slice&) { return !std::ranges::binary_search(sources_, source); });
-}
-
-void KeptSlices::keep_only_whole() {
-  drop_if([](uint64_t, const Slice& slice) { return !slice.whole || !slice.complete; });
+  std::erase_if(slices_, [&](const auto& entry) {
+    if (std::ranges::binary_search(sources_, entry.first)) return false;
+    const Slice& slice = entry.second;
+    complete_slices_ -= slice.complete ? 1 : 0;
+    slices_of_heads_ -= slice.goes_by_heads() ? 1 : 0;
+    bytes_ -= slice.bytes;
+    return true;
+  });
 }
 
 void KeptSlices::ask(SliceChannel& channel, size_t position) {
@@ -56,10 +50,7 @@ void KeptSlices::add(const SliceChannel::Answer& answer) {
   slice.whole = answer.reply.whole();
   slice.complete = !answer.reply.more();
   complete_slices_ += slice.complete ? 1 : 0;
-}
-
-bool KeptSlices::are_all_whole() const {
-  return std::ranges::all_of(slices_, [](const auto& entry) { return entry.second.whole; });
+  slices_of_heads_ += slice.goes_by_heads() ? 1 : 0;
 }
 
 }  // namespace prefixsort

@@ -13,6 +13,8 @@ class KeptSlices {
  public:
   struct Slice {
     explicit Slice(Scratch& scratch) : packets(scratch) {}
+    bool goes_by_heads() const { return complete && !whole && bytes > 0; }
+
     SpillBuffer packets;
     uint64_t bytes = 0;
     bool whole = false;
@@ -30,26 +32,23 @@ class KeptSlices {
   void ask(SliceChannel& channel, size_t position);
   // It goes to disk once half of the budget is in use, since merges need the rest.
   void add(const SliceChannel::Answer& answer);
-  // Drops the slices that need their sessions, so that another attempt can go on from the rest.
-  void keep_only_whole();
 
   size_t asked_slices() const { return slices_.size(); }
   size_t complete_slices() const { return complete_slices_; }
   bool is_complete() const { return complete_slices_ == sources_.size(); }
-  bool are_all_whole() const;
+  // Whether more than a few of its slices do.
+  bool goes_by_heads() const { return 8 * slices_of_heads_ > complete_slices_; }
   uint64_t bytes() const { return bytes_; }
-  bool has(size_t position) const { return slices_.contains(sources_[position]); }
   Slice& at(size_t position) { return slices_.at(sources_[position]); }
 
  private:
-  void drop_if(const std::function<bool(uint64_t source, const Slice&)>& is_dropped);
-
   SpillBudget no_memory_;
   Scratch in_memory_;  // while the budget lasts
   Scratch on_disk_{no_memory_};
   Ids sources_;
   std::map<uint64_t, Slice> slices_;  // by source, once asked for
   size_t complete_slices_ = 0;
+  size_t slices_of_heads_ = 0;  // of those
   uint64_t bytes_ = 0;
 };
 

@@ -15,11 +15,6 @@ const pb::IdSet& sources_of(const pb::SetSources& sources, uint32_t range) {
   return few == sources.few().end() ? sources.source_set() : few->second;
 }
 
-// Replies about a base or removals also say what the origins have left out.
-bool may_leave_slices(const pb::RunRange& command) {
-  return !command.race() && !command.uses_base() && command.listed().chunks().empty();
-}
-
 void follow(NodeContext& node, const pb::SetSources& latest, RangeAttempt& attempt) {
   pb::RunRange& command = attempt.command;
   if (latest.plan_epoch() > command.plan_epoch()) {
@@ -78,6 +73,7 @@ void Gatherer::run(const std::shared_ptr<Job>& job) {
     const std::shared_ptr<const pb::SetSources> sources = inbox.sources;
     // A node whose merges fall far behind should get no more ranges.
     size_t idle = std::min<size_t>(inbox.merging_whole, node_.limits.ranges_at_once);
+    bool has_heads = inbox.merging > inbox.merging_whole;
     goes_on = !attempts.empty() || inbox.merging > 0;
     inbox.has_thread = goes_on;
     lock.unlock();
@@ -92,19 +88,18 @@ void Gatherer::run(const std::shared_ptr<Job>& job) {
           return true;
         }
         idle += attempt->channel->needs_link() ? 0 : 1;
+        has_heads = has_heads || attempt->kept->goes_by_heads();
         kept_bytes += attempt->kept->bytes();
         return false;
       } catch (const std::exception& error) {
-        attempt->channel.reset();
-        if (fault_of(error) == Fault::kCancelled && attempt->kept && may_leave_slices(attempt->command)) {
-          attempt->kept->keep_only_whole();
-          inbox.left[{attempt->command.plan_epoch(), attempt->command.range()}] = std::move(attempt->kept);
-        }
         note_failure(node_, error, attempt->outcome);
         end_attempt(*attempt);
         return true;
       }
     });
+    // Each slice that goes by heads keeps a session, which takes memory or a file at its origin.
+    const size_t most_open = most_open_ranges(node_.cluster.get()->memory_bytes);
+    if (has_heads) idle = std::min<size_t>(idle, most_open - node_.limits.ranges_at_once);
     if (idle > waiting && !has_disk_room(kept_bytes)) idle = 0;
     node_.waiting_ranges += static_cast<uint32_t>(idle) - std::exchange(waiting, static_cast<uint32_t>(idle));
     const auto pulling = node_.puller.lock();
@@ -121,10 +116,8 @@ bool Gatherer::has_disk_room(uint64_t kept_bytes) const {
 void Gatherer::begin(RangeAttempt& attempt, Job& job) {
   const pb::RunRange& command = attempt.command;
   fetch_plan(node_, attempt);
-  auto left = job.value.left.extract({command.plan_epoch(), command.range()});
-  attempt.kept = left ? std::move(left.mapped()) : std::make_unique<KeptSlices>(node_.buffers);
+  attempt.kept = std::make_unique<KeptSlices>(node_.buffers);
   attempt.kept->set_sources(to_ids(command.source_set()));
-  attempt.task->budget->take_over(attempt.kept->bytes());
 
   pb::SliceRequest opening;
   opening.set_range(command.range());
@@ -151,13 +144,14 @@ bool Gatherer::gather(RangeAttempt& attempt, const pb::SetSources* latest) {
   KeptSlices& kept = *attempt.kept;
   for (const SliceChannel::Answer& answer : attempt.channel->take_answers()) kept.add(answer);
   if (kept.is_complete() && !attempt.command.awaits_sources()) return true;
+  const bool has_new_sources = kept.asked_slices() == 0 || applies_to(latest, attempt);
   if (applies_to(latest, attempt)) follow(node_, *latest, attempt);
   // A call to this node takes no room in the window, so it would drive the sort far ahead of the link.
   const auto is_local = [&](uint64_t source) { return origin_of(source) == node_.self.node; };
-  if (kept.asked_slices() < kept.sources().size()) {
-    const bool has_turn = kept.complete_slices() > 0 || std::ranges::all_of(kept.sources(), is_local);
+  const bool asks_here = kept.complete_slices() > 0 || std::ranges::all_of(kept.sources(), is_local);
+  if (kept.asked_slices() < kept.sources().size() && (asks_here || has_new_sources)) {
     for (size_t at = 0; at < kept.sources().size(); ++at) {
-      if (has_turn || !is_local(kept.sources()[at])) kept.ask(*attempt.channel, at);
+      if (asks_here || !is_local(kept.sources()[at])) kept.ask(*attempt.channel, at);
     }
   }
   return kept.is_complete() && !attempt.command.awaits_sources();
@@ -170,7 +164,7 @@ void Gatherer::hand_over(const std::shared_ptr<RangeAttempt>& attempt, const std
     attempt.sources_version = its.value.sources->version();
     return to_ids(sources_of(*its.value.sources, attempt.command.range()));
   });
-  const size_t whole = attempt->kept->are_all_whole() ? 1 : 0;
+  const size_t whole = attempt->kept->goes_by_heads() ? 0 : 1;
   const std::lock_guard lock(job->mutex);
   ++job->value.merging;
   job->value.merging_whole += whole;

@@ -26,12 +26,11 @@ class Gatherer {
     Attempts added;
     std::shared_ptr<const pb::SetSources> sources;  // the latest
     size_t merging = 0;                             // attempts that have left for a worker
-    size_t merging_whole = 0;                       // of those, the ones that need no more from the link
+    size_t merging_whole = 0;                       // of those, the ones that need little more from the link
     bool has_thread = false;
     bool has_news = false;
     std::condition_variable changed;
     RemoteSlices::Gathering gathering;
-    std::map<std::pair<uint64_t, uint32_t>, std::unique_ptr<KeptSlices>> left;  // by plan and range
   };
   using Job = PerJob<Inbox>::Locked;
 

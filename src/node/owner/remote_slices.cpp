@@ -117,6 +117,7 @@ const pb::SliceRequest& RemoteSlices::opening_of(uint64_t source) const {
 
 // Replies that the attempt's thread has yet to take are in no budget, and nor are the openings under way.
 bool RemoteSlices::has_room() const {
+  if (gathering_ != &alone_ && task_.suspended()) return false;  // or each of its requests would be tried
   return !error_ && gathering_->answer_bytes < 8 * longest_reply_bytes_ && opening_bytes_ < kMostOpeningBytes;
 }
 
@@ -394,12 +395,15 @@ void RemoteSlices::find_funds(int64_t now_ms) {
 void RemoteSlices::watch(int64_t now_ms) {
   task_.check();
   const std::optional<Ids> new_sources = new_sources_ ? new_sources_() : std::nullopt;
+  size_t unasked = 0;
   for (const uint64_t source : source_set_) {
     if (slices_.at(source).finished) continue;
+    unasked += slices_.at(source).turns == 0 && !local(source) ? 1 : 0;
     task_.check(origin_of(source), patient_);
     if (new_sources && !std::ranges::binary_search(*new_sources, source))
       fail(Fault::kCancelled, "the leader has replaced a source whose heads were being ordered");
   }
+  if (unasked > 0 && gathering_ != &alone_) busy_ms_ = now_ms;
   if (turns_.size() > 1 + (source_set_.size() / 8) || Puller::is_held(*this, now_ms)) busy_ms_ = now_ms;
   size_t prompt_turns = 0;
   for (const auto& [source, turn] : turns_) {
@@ -408,7 +412,9 @@ void RemoteSlices::watch(int64_t now_ms) {
   }
   const bool is_overdue = now_ms - busy_ms_ > WindowSize::kLateMs;
   if (gathering_ != &alone_) {
-    needs_link_ = 8 * prompt_turns > source_set_.size() && !(is_overdue && node_.puller.has_room());
+    // The quicker half of the origins should have a later range to go on with.
+    needs_link_ =
+        2 * (prompt_turns + unasked) > source_set_.size() && !(is_overdue && node_.puller.has_room());
   } else if (now_ms - answered_ms_ > link_patience_ms(node_.cluster.get()->nodes.size()) ||
              (is_overdue && node_.limits.lets_ranges_wait && node_.puller.has_room())) {
     // Other jobs and repairs must not wait for all of the patience, even on a node with no memory to spare.

@@ -22,8 +22,6 @@ void Node::serve_slices(const Call& call, const std::shared_ptr<const pb::Reques
     if (slices_.defer(request->slices(), call->charge.job,
                       [=, this] { serve_slices(call, request, arrived_ms); }))
       return;
-    // With the wait for the sort, so that an origin whose sort is behind is given no ranges.
-    context_.serving_wait_ms = steady_ms() - arrived_ms;
     answer(call, [&] {
       pb::SliceReplies reply = slices_.answer(request->slices(), call->charge, call->from);
       reply.set_held_ms(static_cast<uint32_t>(std::min<int64_t>(steady_ms() - arrived_ms, 10'000)));
