@@ -61,3 +61,16 @@ The quota of control groups v2 is written from the kernel's manual. Only v1 was 
 ## A second question: the flat 80 Mbit/s
 
 Is it the origins that no owner happens to be calling, so that more and smaller calls, or a longer queue, would fill the links? Twelve nodes cannot show that, since each then calls nearly all others.
+
+Five single first nights of 2 GB a machine, on another 64 machines, with no mirror, on a trial build of the exchange whose settings came from the environment. Only the last was read back, and it was exact.
+The plateau is from 3 s after the plan to 8 s before the commit. The plan came after 12 to 17 s, whatever the setting.
+
+| Setting | From the plan to the commit, s | Plateau, Mbit/s | Core: the process; idle | Segments sent again, of about 28 million |
+|---|---|---|---|---|
+| `STAY=0` | 45.0 | 81.6 | 55%; 19% | 48,000 |
+| None | 44.6 | 81.7 | 56%; 17% | 47,000 |
+| `QMS=120`, a longer queue | 45.2 | 84.0 | 55%; 17% | 83,000 |
+| `PIECE=64`, smaller calls | **43.6** | **85.8** | 61%; 8% | 51,000 |
+| `PIECE=32` | 48.7 | 77.9 | 58%; 7% | 6,000 |
+
+Smaller calls fill the links a little better, until they have used up the core.
