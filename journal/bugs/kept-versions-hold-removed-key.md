@@ -1,6 +1,6 @@
 # Kept versions hold a removed key on the disks
 
-Found by a model, as the rest of [removed-keys-stay-on-disk](removed-keys-stay-on-disk.md). **It is open.**
+Found by a model, as the rest of [removed-keys-stay-on-disk](removed-keys-stay-on-disk.md).
 
 **How it showed.** Just after a first night, two merges removed a key each and the next added one. The last two versions were kept, and neither had the second key, but its whole file stayed.
 A tester saw the same with `--keep 3` and a removal every night: the variant `nightly` of `removed-keys-stay-after-next-merge`.
@@ -8,7 +8,10 @@ A tester saw the same with `--keep 3` and a removal every night: the variant `ni
 **Cause.** The third delta was merged with the second, so the two versions share no layer above the first. Merges stop at the lowest delta that removes a key, but not at later ones.
 Appends do not end it, since the last job's version stays kept beside them.
 
-**Fix.** None was built. To rewrite each such version would store a range once for each of them. To stop merges at every delta that removes a key would give readers a layer for each `/delete`.
-A fix must write the whole file anew without the keys that all versions have removed, and renumber the positions in every delta above it.
+**Fix.** From a range's second unpurged removal on, no merge passes a layer that a kept version names. The kept versions then form one chain, and the oldest becomes the new whole file. Layers that no version names are still merged, so steady `/delete`s cost a layer for each kept version, and not for each delete.
 
-**Test.** The case `kept-versions-hold-removed-key`, which is expected to fail. It had one removal at first, and that form is [fixed](removed-keys-stay-on-disk.md).
+**Options that lost.** To rewrite each version would store a range once for each of them. To write the whole file anew without the keys that all versions lack, and renumber every delta above it, has no limit, but needs all of those files replaced at once.
+
+**What is left.** A stack may have 16 layers, and a commit that would pass that merges them anyway. So with `--keep` above 15 and removals in one range on most nights, the keys still stay. That is the open case `many-kept-versions-hold-removed-key`.
+
+**Test.** The case `kept-versions-hold-removed-key`, the variant `nightly` of `removed-keys-stay-after-next-merge`, and `compaction_test.cpp`.

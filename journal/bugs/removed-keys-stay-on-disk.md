@@ -15,7 +15,7 @@ The first fix bounded that cost by waiting until the file was a week old. Remove
 
 Two testers, models, found that the second fix often failed in a file's first minute. Its age also lifted the rule that no merge passes the lowest removal, so the next version's delta was merged with it, and the kept versions held each other up. The age now delays only the rewrite, which can cost readers one more layer.
 
-**What is left.** The keys stay longer if the kept versions [rest on different merges](kept-versions-hold-removed-key.md) of the same deltas.
+**What is left.** The keys stayed longer if the kept versions [rested on different merges](kept-versions-hold-removed-key.md) of the same deltas.
 
 **Test.** The cases `removed-keys-stay-on-disk`, `removed-keys-stay-for-good`, `removed-key-stays-in-bundle`, `removed-keys-stay-in-bundle`, `removed-keys-stay-after-next-merge` and `append-keeps-removed-keys-on-disk`, and `compaction_test.cpp`.
 

@@ -28,9 +28,9 @@ size_t first_to_pay(Layers stack, uint64_t times = 1) {
   return stack.size();
 }
 
-// The lowest delta that removes any key, or the stack's size.
-size_t first_removal(Layers stack) {
-  for (size_t at = 1; at < stack.size(); ++at) {
+// The lowest delta from this one on that removes any key, or the stack's size.
+size_t first_removal(Layers stack, size_t from = 1) {
+  for (size_t at = from; at < stack.size(); ++at) {
     if (removed_keys(stack, at) > 0) return at;
   }
   return stack.size();
@@ -48,16 +48,20 @@ struct Tier {
 
 // From the bottom up, so that a new delta does not change what is due below it, unless it joins that. No
 // merge passes the first ripe delta: all later versions must rest on it, to share the base that it becomes.
+// From the next removal on, none passes a layer that a version names. The kept versions then stay in one
+// chain, and the oldest can become a base for all, without any key that it has lost.
 std::vector<Tier> tiers_of(Layers stack, bool at_any_size) {
   constexpr uint64_t kRatio = 3;
   constexpr uint64_t kFewKeys = 64;  // which cost less to write again than a layer does to open
   const size_t ripe = first_ripe(stack);
+  const size_t chained = at_any_size ? stack.size() : first_removal(stack, ripe + 1);
   std::vector<Tier> tiers;
   for (size_t at = 1; at < stack.size(); ++at) {
     Tier tier{at, at + 1, changed_keys(stack, at)};
     for (; !tiers.empty() && tier.changed > 0; tiers.pop_back()) {
       const Tier& lower = tiers.back();
       if (lower.end - 1 == ripe || stack[lower.begin].is_old || stack[at].is_old) break;
+      if (lower.end > chained && stack[lower.end - 1].is_listed) break;
       if (!at_any_size && lower.changed > (kRatio * tier.changed) + kFewKeys) break;
       // Older versions keep what is merged, so a large merge would take that much more disk.
       if (!at_any_size && lower.changed + tier.changed > (stack[at].keys / 8) + (kFewKeys * kFewKeys)) break;

@@ -30,7 +30,7 @@ class CompactedRange {
   LayerStack stack(uint64_t number) const {
     const Held& file = files_.at(number);
     LayerStack layers = file.parent ? stack(*file.parent) : LayerStack();
-    layers.push_back(file.figures);
+    layers.emplace_back(file.figures).is_listed = std::ranges::count(kept, number) > 0;
     return layers;
   }
 
@@ -125,6 +125,20 @@ TEST(Compaction, OneRemovedKeyLeavesOnceNoVersionHasIt) {
         ASSERT_EQ(range.stack(version)[0].keys == 10'000'000, night < keep);
     }
     EXPECT_LT(range.stack(last)[0].keys, 10'300'000);  // no later rewrite has followed for its sake
+  }
+}
+
+TEST(Compaction, UnderNightlyRemovalsTheBaseHasNoKeyThatAllVersionsLack) {
+  for (const size_t keep : {2, 3, 10}) {
+    CompactedRange range(10'000'000);
+    for (uint64_t night = 0; night < 40; ++night) {
+      range.add(night, 0, 5);
+      if (range.kept.size() > keep) range.kept.pop_front();
+      range.pass_a_day();
+      range.compact();
+      ASSERT_EQ(range.stack(night + 1)[0].keys, range.keys(range.kept.front())) << keep << ' ' << night;
+      ASSERT_EQ(range.stored_keys(), range.keys(range.kept.front()));
+    }
   }
 }
 

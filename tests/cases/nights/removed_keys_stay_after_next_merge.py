@@ -1,8 +1,7 @@
 """With the default `--keep 2`, a `merge --remove` drops some keys and the next `merge` adds some. No kept
 version has the removed keys then, so they must leave the disks "a minute or two" later. In the control, the
 second merge comes once the table is a minute old. The nodes' background waits are ten times shorter, except
-in the variant `unhurried`. Variant: `nightly`, with `--keep 3` and over a minute between any two jobs.
-That one shows the open bug `kept-versions-hold-removed-key`."""
+in the variant `unhurried`. Variant: `nightly`, with `--keep 3` and over a minute between any two jobs."""
 
 import time
 from pathlib import Path
