@@ -219,6 +219,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
       summary: A line for each copy of a key that was added or removed, in key order. It has + or -, a TAB and the key.
+      description: Then come "!", a TAB and JSON for each takedown that was added or lifted since `from` was committed. See commands.md.
       parameters:
         - {name: from, in: query, required: true, description: A kept version, schema: {type: integer, minimum: 1}}
         - {name: to, in: query, description: By default the current version, schema: {type: integer, minimum: 1}}

@@ -42,6 +42,11 @@ def changes(before: list[bytes], after: list[bytes]) -> bytes:
     return b"".join((b"+\t%s\n" if count > 0 else b"-\t%s\n") % key * abs(count) for key, count in changed)
 
 
+def without_takedown_lines(text: bytes) -> bytes:
+    """Of what `diff` has printed."""
+    return re.sub(rb"(?m)^!(\t.*\n?|\Z)", b"", text)
+
+
 def submit(cluster, table, *options, keys=()):
     """Runs a job that must commit, and returns its report."""
     done = cluster.run("submit", table, *options, stdin=as_lines(keys))

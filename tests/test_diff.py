@@ -1,6 +1,7 @@
 """`diff`, against the difference of two whole reads."""
 
 import itertools
+import json
 import random
 
 import pytest
@@ -63,11 +64,38 @@ def test_taken_down_keys_never_show(shared_cluster, name):
     shared_cluster.run("merge", name, stdin=b"b\nsecret 2\n")
     takedown = int(shared_cluster.run("takedown", "add", name, "--prefix=secret").stdout)
     submit(shared_cluster, name, keys=[b"a", b"secret 3"])
-    assert diff(shared_cluster, f"{name}@1", f"{name}@2") == b"+\tb\n"
-    assert diff(shared_cluster, f"{name}@2", f"{name}@3") == b"-\tb\n"
+    assert diff(shared_cluster, f"{name}@1", f"{name}@2").startswith(b"+\tb\n!\t")
+    assert diff(shared_cluster, f"{name}@2", f"{name}@3").startswith(b"-\tb\n!\t")
     assert diff(shared_cluster, f"{name}@3", f"{name}@2") == b"+\tb\n"
     shared_cluster.run("takedown", "lift", name, takedown)
-    assert diff(shared_cluster, f"{name}@1", f"{name}@2") == b"+\tb\n+\tsecret 2\n"
+    assert diff(shared_cluster, f"{name}@1", f"{name}@2").startswith(b"+\tb\n+\tsecret 2\n!\t")
+
+
+def test_each_takedown_and_lift_since_the_first_version_is_told_by_the_tokens_rights(shared_cluster, name):
+    api, path = Api(shared_cluster), f"/v1/tables/{name}/changes?from="
+    token = shared_cluster.run("token", "create", "--allow=read").stdout.decode().strip()
+
+    def events(version, headers=None):
+        lines = api.get(f"{path}{version}", headers=headers).splitlines()
+        return [json.loads(line[2:]) for line in lines if line.startswith(b"!\t")]
+
+    def told(version):
+        return [(one["event"], one["id"], one["prefixes"]) for one in events(version)]
+
+    submit(shared_cluster, name, "--keep=5", keys=[b"a", b"b", b"c", b"d"])
+    for prefix in "ab":
+        shared_cluster.run("takedown", "add", name, "--prefix", prefix, "--reason", "private")
+    assert told(1) == [("takedown", "1", ["a"]), ("takedown", "2", ["b"])]
+    submit(shared_cluster, name, keys=[b"a", b"b", b"c", b"d"])
+    assert len(told(1)) == 2 and told(2) == []
+    tag = api.open("HEAD", path + "2").headers["ETag"]
+    shared_cluster.run("takedown", "lift", name, 1)
+    api.get(path + "2", headers={"If-None-Match": tag})
+    shared_cluster.run("takedown", "add", name, "--prefix", "c")
+    shared_cluster.run("takedown", "lift", name, 3)
+    assert told(2) == [("lift", "1", ["a"]), ("takedown", "3", ["c"]), ("lift", "3", ["c"])]
+    assert diff(shared_cluster, f"{name}@1", name) == api.get(path + "1")
+    assert events(1, {"Authorization": f"Bearer {token}"}) == [{"event": "takedown"}, {"event": "lift"}]
 
 
 def test_over_http(shared_cluster, name):

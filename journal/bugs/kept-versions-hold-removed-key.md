@@ -12,6 +12,6 @@ Appends do not end it, since the last job's version stays kept beside them.
 
 **Options that lost.** To rewrite each version would store a range once for each of them. To write the whole file anew without the keys that all versions lack, and renumber every delta above it, has no limit, but needs all of those files replaced at once.
 
-**What is left.** A stack may have 16 layers, and a commit that would pass that merges them anyway. So with `--keep` above 15 and removals in one range on most nights, the keys still stay. That is the open case `many-kept-versions-hold-removed-key`.
+**What is left.** A stack of over ten layers is merged as before. Without that limit, quick commits reached the cap of 16 before the background had merged the lower layers, and a commit then merged all deltas at once. So the keys can still stay with `--keep` above 7, or after a burst of removals in one range. That is the open case `many-kept-versions-hold-removed-key`.
 
 **Test.** The case `kept-versions-hold-removed-key`, the variant `nightly` of `removed-keys-stay-after-next-merge`, and `compaction_test.cpp`.

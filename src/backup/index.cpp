@@ -6,6 +6,7 @@
 #include <regex>
 #include <set>
 
+#include "delta/hidden_urls.h"
 #include "protocol/ids.h"
 #include "protocol/rpc.h"
 #include "sorter/crew.h"
@@ -87,6 +88,13 @@ ListedFiles list_files(const BackupPlace& place, uint64_t number) {
 }
 
 // The pieces have been read, but by other nodes, and maybe hours ago.
+pb::TakedownList read_takedowns(const BackupPlace& place, const pb::Backup& backup) {
+  auto list = parse<pb::TakedownList>(place.read(backup.takedowns()));
+  for (pb::Takedown& takedown : *list.mutable_takedowns())
+    complete_urls(takedown, *takedown.mutable_hidden());
+  return list;
+}
+
 void check_is_whole(const BackupPlace& place, const pb::Backup& backup) {
   const pb::BackupReply stored = read_backup(place, backup);
   ListedFiles files = list_files(place, backup.number());
@@ -201,7 +209,7 @@ pb::BackupReply read_backup_index(const BackupPlace& place) {
 pb::BackupReply read_backup(const BackupPlace& place, const pb::Backup& backup) {
   pb::BackupReply reply;
   *reply.mutable_spans() = parse<pb::BackupSpans>(place.read(backup.spans()));
-  *reply.mutable_takedowns() = parse<pb::TakedownList>(place.read(backup.takedowns()));
+  *reply.mutable_takedowns() = read_takedowns(place, backup);
   if (backup.has_marks()) *reply.mutable_marks() = parse<pb::MarkRecord>(place.read(backup.marks()));
   std::set<std::string> models;
   for (const pb::BackupSpan& span : reply.spans().spans()) {
@@ -224,8 +232,7 @@ pb::BackupReply survey_backup(const BackupPlace& place, const pb::Backup& backup
   place.make_folders();
   try {
     if (backup.number() != 0) {
-      *reply.mutable_takedowns() =
-          parse<pb::TakedownList>(place.read(backup.takedowns()));  // even if the rest is lost
+      *reply.mutable_takedowns() = read_takedowns(place, backup);  // even if the rest is lost
       reply = read_backup(place, backup);
       reply.clear_marks();
     }

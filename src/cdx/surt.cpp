@@ -10,6 +10,7 @@
 
 #include "base/ascii.h"
 #include "base/error.h"
+#include "cdx/browsertrix_keys.h"
 #include "cdx/punycode.h"
 
 namespace prefixsort {
@@ -221,6 +222,26 @@ std::string to_surt(std::string_view url, bool folds_all) { return make_key(url,
 
 std::string to_surt_with_www(std::string_view url) { return make_key(url, false, true); }
 
+std::string standard_key(std::string_view key) {
+  const size_t host_end = key.find(")/");
+  if (key.starts_with("urn:") || host_end == std::string_view::npos) return to_surt(key);
+  std::string_view rest = key.substr(host_end + 1);
+  std::string standard = std::string(key.substr(0, host_end + 1)) + canonical_path(take_until(rest, "?"));
+  const std::string query = canonical_query(rest.substr(rest.empty() ? 0 : 1));
+  return query.empty() ? standard : standard + '?' + query;
+}
+
+bool is_surely_standard(std::string_view key) {
+  char last = 0;
+  for (const char byte : key) {
+    const bool is_odd = byte <= ' ' || byte > '~' || byte == '%' || byte == '?' || byte == '#' ||
+                        (byte >= 'A' && byte <= 'Z');
+    if (is_odd || (std::exchange(last, byte) == '/' && (byte == '/' || byte == '.' || byte == '(')))
+      return false;
+  }
+  return last != '/' || key.find(")/") + 2 == key.size();
+}
+
 std::string to_surt_prefix(std::string_view url, bool folds_all) {
   std::string key = to_surt(url, folds_all);
   // A key has lost its last slash or question mark, but the prefix means it.
@@ -246,6 +267,9 @@ std::set<std::string> prefixes_of_urls(std::string_view pattern) {
                  is_prefix ? std::optional(to_surt(std::string(url) + '~', folds_all)) : std::nullopt);
     if (!is_domain && !is_prefix) {
       prefixes.insert(key + " ");
+      // A takedown finds other forms of a key only under the same host: see delta/hidden_urls.h.
+      for (const std::string& other : browsertrix_keys(url))
+        if (!folds_all && host_of(other) != host && !key.starts_with("urn:")) prefixes.insert(other + " ");
       continue;
     }
     prefixes.insert(key);

@@ -12,6 +12,10 @@ namespace prefixsort {
 std::string to_surt(std::string_view url, bool folds_all = false);
 // As some indexers make it.
 std::string to_surt_with_www(std::string_view url);
+// What `to_surt` gives the URL that another indexer has given this key, as far as the key tells.
+std::string standard_key(std::string_view key);
+// A quick test that holds for most keys which that would not change, but for none with a query.
+bool is_surely_standard(std::string_view key);
 // The start of the keys of all URLs that start with this one.
 std::string to_surt_prefix(std::string_view url, bool folds_all = false);
 // The starts of the CDX lines of one URL, or of all that "example.org/a/*" or "*.example.org" stands for. A

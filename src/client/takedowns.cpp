@@ -122,7 +122,7 @@ void NewTakedown::add_prefix(const std::string& prefix) {
 void NewTakedown::add_urls(std::string_view pattern) {
   for (const std::string& prefix : prefixes_of_urls(pattern)) {
     add_prefix(prefix);
-    if (!prefix.ends_with('?') || stem_of(prefix) != prefix) urls_.insert(prefix);
+    urls_.insert(prefix);
   }
 }
 
@@ -181,15 +181,18 @@ uint64_t NewTakedown::count_under_prefixes(const std::function<void(const std::s
       keys += one->seeker.trim(one->table.everything(), bounds).keys;
   }
   const HiddenKeys hidden(HiddenKeys::to_message({}, prefixes_, urls_));
-  std::set<std::string> stems;
-  for (KeyList::Cursor url(hidden.urls); url.next();) stems.emplace(stem_of(url.entry().key));
-  for (const std::string& stem : stems) {
+  std::set<std::string> starts;
+  for (KeyList::Cursor url(hidden.urls); url.next();)
+    for (std::string& start : likely_starts(url.entry().key)) starts.insert(std::move(start));
+  for (const std::string* outer = nullptr; const std::string& start : starts) {
+    if (outer != nullptr && start.starts_with(*outer)) continue;
+    outer = &start;
     KeyBounds bounds;
-    bounds.keep_prefix(stem);
+    bounds.keep_prefix(start);
     const TableSet tables(client_, table_, {.bounds = bounds, .watcher = check, .permit = permit});
     for (TableSet::Member* one : tables.members()) {
       KeyMatcher counted(KeyList::Cursor(hidden.keys), KeyList::Cursor(hidden.prefixes));
-      UrlMatcher urls(hidden.urls, stem);
+      UrlMatcher urls(hidden.urls, start);
       for (TableCursor line(one->table,
                             {.slices = one->table.everything(), .bounds = bounds, .as_stored = true});
            line.next();) {
@@ -232,6 +235,7 @@ pb::Takedown NewTakedown::commit(const std::string& reason) {
   pb::Takedown takedown;
   takedown.set_reason(reason);
   takedown.set_key_count(keys_.size());
+  takedown.set_lists_all_urls(true);
   *takedown.mutable_hidden() = HiddenKeys::to_message(keys_, prefixes_, urls_);
   return add(client_, table_, std::move(takedown), permitted_);
 }
@@ -273,7 +277,8 @@ pb::RestoredTakedowns stage_missing_takedowns(ClusterClient& client, const std::
   if (list.takedowns().empty()) return {};
   const pb::TakedownList own = fetch_takedowns_in_force(client, table);
   // Two that are alike must both be lifted.
-  std::multiset<std::string> held;
+  std::multimap<std::string, uint64_t> held;
+  Ids relied_on;
   uint64_t listed_bytes = 0;
   std::set<uint64_t> counted;  // the leader counts alike lists once
   const auto count = [&](const pb::HiddenKeys& hidden) {
@@ -281,17 +286,24 @@ pb::RestoredTakedowns stage_missing_takedowns(ClusterClient& client, const std::
       listed_bytes += HiddenKeys(hidden).listed_bytes();
   };
   for (const pb::Takedown& takedown : own.takedowns()) {
-    held.insert(takedown.hidden().SerializeAsString());
+    held.emplace(takedown.hidden().SerializeAsString(), takedown.id());
     count(takedown.hidden());
   }
   for (const pb::Takedown& takedown : list.takedowns()) {
-    if (held.extract(takedown.hidden().SerializeAsString())) continue;
+    if (const auto same = held.extract(takedown.hidden().SerializeAsString())) {
+      relied_on.push_back(same.mapped());
+      continue;
+    }
     *staged.add_takedowns() = takedown;
     count(takedown.hidden());
   }
-  if (kMemoryPerHiddenByte * listed_bytes > client.cluster().memory_bytes)
+  if (kMemoryPerHiddenByte * listed_bytes > client.cluster().memory_bytes) {
     staged = without_listed(staged, own);
+    for (const auto& [hidden, id] : held) relied_on.push_back(id);
+  }
+  std::ranges::sort(relied_on);
   pb::RestoredTakedowns restored;
+  if (!relied_on.empty()) *restored.mutable_held() = to_id_set(relied_on);
   restored.set_first_request(random_id());
   for (pb::Takedown& takedown : *staged.mutable_takedowns()) {
     takedown.set_request(restored.first_request() + restored.count());

@@ -49,12 +49,15 @@ struct Tier {
 // From the bottom up, so that a new delta does not change what is due below it, unless it joins that. No
 // merge passes the first ripe delta: all later versions must rest on it, to share the base that it becomes.
 // From the next removal on, none passes a layer that a version names. The kept versions then stay in one
-// chain, and the oldest can become a base for all, without any key that it has lost.
+// chain, and the oldest can become a base for all, without any key that it has lost. A long chain gives way,
+// since readers and commits pay for each layer.
 std::vector<Tier> tiers_of(Layers stack, bool at_any_size) {
   constexpr uint64_t kRatio = 3;
   constexpr uint64_t kFewKeys = 64;  // which cost less to write again than a layer does to open
   const size_t ripe = first_ripe(stack);
-  const size_t chained = at_any_size ? stack.size() : first_removal(stack, ripe + 1);
+  constexpr size_t kMostChainedLayers = 10;
+  const size_t chained =
+      at_any_size || stack.size() > kMostChainedLayers ? stack.size() : first_removal(stack, ripe + 1);
   std::vector<Tier> tiers;
   for (size_t at = 1; at < stack.size(); ++at) {
     Tier tier{at, at + 1, changed_keys(stack, at)};

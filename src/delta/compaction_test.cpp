@@ -129,7 +129,7 @@ TEST(Compaction, OneRemovedKeyLeavesOnceNoVersionHasIt) {
 }
 
 TEST(Compaction, UnderNightlyRemovalsTheBaseHasNoKeyThatAllVersionsLack) {
-  for (const size_t keep : {2, 3, 10}) {
+  for (const size_t keep : {2, 3, 7}) {
     CompactedRange range(10'000'000);
     for (uint64_t night = 0; night < 40; ++night) {
       range.add(night, 0, 5);

@@ -1,5 +1,6 @@
 #include "delta/hidden_urls.h"
 
+#include "base/ascii.h"
 #include "base/error.h"
 #include "cdx/cdx_line.h"
 #include "cdx/surt.h"
@@ -7,24 +8,45 @@
 namespace prefixsort {
 namespace {
 
-std::string to_entry(std::string prefix) {
-  if (stem_of(prefix).empty() && prefix.ends_with(' ')) prefix.insert(prefix.size() - 1, "?");
-  return prefix;
-}
+constexpr std::string_view kUrn = "urn:";
 
 }  // namespace
 
+std::string_view stem_of(std::string_view entry) {
+  if (entry.starts_with(kUrn)) return kUrn;
+  const size_t end = entry.find(")/");
+  return entry.substr(0, end == std::string_view::npos ? 0 : end + 2);
+}
+
 KeyList list_urls(const std::set<std::string>& prefixes) {
-  std::set<std::string> entries;
-  for (const std::string& prefix : prefixes) entries.insert(to_entry(prefix));
   KeyList list;
-  for (const std::string* last = nullptr; const std::string& entry : entries) {
-    // A prefix that ends within the path covers every query by itself.
-    if (stem_of(entry).empty() || (last != nullptr && entry.starts_with(*last))) continue;
+  for (const std::string* last = nullptr; const std::string& entry : prefixes) {
+    // A prefix that ends with its host, or within it, covers every form by itself.
+    const std::string_view stem = stem_of(entry);
+    if (stem.empty() || stem == entry || (last != nullptr && entry.starts_with(*last))) continue;
     list.add(entry, 1);
     last = &entry;
   }
   return list;
+}
+
+void complete_urls(pb::Takedown& takedown, pb::HiddenKeys& hidden) {
+  if (takedown.lists_all_urls()) return;
+  takedown.set_lists_all_urls(true);
+  std::set<std::string> prefixes;
+  const KeyList stored(hidden.prefixes());
+  for (KeyList::Cursor prefix(stored); prefix.next();) prefixes.emplace(prefix.entry().key);
+  const KeyList urls = list_urls(prefixes);
+  hidden.set_urls(urls.size() > 0 ? urls.stored() : "");
+}
+
+std::vector<std::string> likely_starts(std::string_view entry) {
+  const size_t end =
+      entry.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789/._-", stem_of(entry).size());
+  if (end == std::string_view::npos) return {};
+  const std::string plain(entry.substr(0, end));
+  if (entry[end] == ' ' || entry[end] == '?') return {plain + "/ ", plain + "/?", plain + '?'};
+  return entry[end] == '%' ? std::vector{plain + '%'} : std::vector{plain + '%', plain + entry[end]};
 }
 
 std::pair<size_t, size_t> urls_within(const KeyList& urls, std::string_view from,
@@ -55,18 +77,30 @@ std::optional<std::string_view> UrlMatcher::first_suspect(std::string_view least
   return stem_;
 }
 
-bool UrlMatcher::has_url_of(std::string_view key) const try {
-  const CdxLine line(key);
-  const std::optional<std::string_view> url = line.field("url");
-  if (!url) return false;
-  for (const bool folds_all : {false, true}) {
-    const std::string own = to_entry(to_surt(*url, folds_all) + ' ');
-    // A reader has only the entries whose stems lie within its bounds, and all readers must agree.
-    if (stem_of(own) != stem_) continue;
-    const size_t before = urls_->count_while([&](std::string_view entry) { return entry <= own; });
-    return before > 0 && own.starts_with(urls_->key(before - 1));
-  }
-  return false;
+// A reader has only the entries whose stems lie within its bounds, and all readers must agree.
+bool UrlMatcher::covers(const std::string& standard_key) const {
+  const std::string start = standard_key + ' ';
+  const size_t before = urls_->count_while([&](std::string_view entry) { return entry <= start; });
+  return stem_of(start) == stem_ && before > 0 && start.starts_with(urls_->key(before - 1));
+}
+
+bool UrlMatcher::may_cover_query_of(const std::string& page) const {
+  const std::string start = page + '?';
+  const size_t at = urls_->count_while([&](std::string_view entry) { return entry < start; });
+  return (at < urls_->size() && urls_->key(at).starts_with(start)) || covers(page);
+}
+
+bool UrlMatcher::has_url_of(std::string_view line) const try {
+  std::string_view rest = line;
+  const std::string_view key = take_word(rest);
+  if (is_surely_standard(key) || !is_digits(take_word(rest))) return false;
+  const std::string_view page = key.substr(0, key.find('?'));
+  if (page == key) return covers(standard_key(key));
+  if (!may_cover_query_of(is_surely_standard(page) ? std::string(page) : standard_key(page))) return false;
+  if (covers(standard_key(key))) return true;
+  const CdxLine capture(line);
+  const std::optional<std::string_view> url = capture.field("url");
+  return url && (covers(to_surt(*url)) || covers(to_surt(*url, true)));
 } catch (const Error&) {
   return false;  // its URL can be given no key, so no takedown has named it
 }

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/ascii.h"
 #include "base/clock.h"
 #include "base/usage.h"
 #include "http/answer_spool.h"
@@ -92,7 +93,10 @@ class PieceWriter : public ReadResponse {
   virtual void take(std::string_view piece) = 0;
   virtual void check_unkeyed() = 0;
   HttpConnection& connection() const { return connection_; }
-  const BodyKeys& keys() const { return keys_; }
+  [[noreturn]] void fail_for_takedown() const {
+    fail(Fault::kFailed, "the takedowns of {} changed during this read; read it again",
+         keys_.watches.front()->name());
+  }
   TakedownGuard& guard() { return guard_; }
   std::string_view rest() const { return rest_; }
 
@@ -151,6 +155,12 @@ class BulkResponse final : public PieceWriter {
 
   void count_read(uint64_t /*bytes*/) override { look_up_from_work(); }
 
+  void note_key(std::string_view key) override {
+    constexpr size_t kMostBytes = 1 << 20;
+    unsent_.is_whole &= unsent_.lines.size() + key.size() < kMostBytes;
+    if (unsent_.is_whole) unsent_.lines.append(key) += '\n';
+  }
+
   void run(const std::function<void(ReadResponse&)>& read, Gateway::Slot given_turn = nullptr) {
     try {
       const Gateway::Slot turn = given_turn ? std::move(given_turn) : gateway_.take_turn();
@@ -164,9 +174,25 @@ class BulkResponse final : public PieceWriter {
  private:
   void watch(ReadStep /*step*/) override { look_up_from_work(); }
   void take(std::string_view piece) override { send(piece); }
-  void check_unkeyed() override {}  // the read is at each line as it leaves, and guards it
 
+  // The scan has guarded each line, but a match may have waited for any time since, for the piece to fill up.
+  void check_unkeyed() override {
+    const bool has_news = guard().look();
+    for (const Keys* keys : {&earlier_, &unsent_}) {
+      if (has_news && !keys->is_whole) fail_for_takedown();
+      for (const std::string_view key : split(has_news ? keys->lines : std::string_view(), '\n'))
+        guard().pass(key);
+    }
+    earlier_ = std::exchange(unsent_, {});
+  }
+
+  struct Keys {
+    std::string lines;
+    bool is_whole = true;
+  };
   Gateway& gateway_;
+  Keys unsent_;
+  Keys earlier_;  // of the piece before. What a packer or an XML result held back then leaves now
 };
 
 // All but its last piece waits on the disk, so that a connection holds little memory.
@@ -221,10 +247,7 @@ class LookupResponse final : public PieceWriter {
     BodyHash due;
     const Gateway::Slot turn = gateway_.take_lookup_turn();
     read_(due);
-    if (due.hash() != made.hash()) {
-      fail(Fault::kFailed, "the takedowns of {} changed during this read; read it again",
-           keys().watches.front()->name());
-    }
+    if (due.hash() != made.hash()) fail_for_takedown();
   }
 
   // Slow clients may have all the long ones, which a quick client does not need.

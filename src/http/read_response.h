@@ -19,6 +19,8 @@ class ReadResponse {
   // Call this first, with the version that has been opened. It applies the request's preconditions.
   virtual void start(const pb::TableSummary& version, ResponseHead head, BodyKeys keys) = 0;
   virtual void write(std::string_view bytes) = 0;
+  // If the body has no `column`: names the stored key that the next bytes will be made from.
+  virtual void note_key(std::string_view /*key*/) {}
   // Counts bytes that were read but may not be written.
   virtual void count_read(uint64_t bytes) = 0;
   // For the table that is read. Its takedown watch keeps this until the answer has been sent.

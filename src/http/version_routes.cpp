@@ -27,6 +27,7 @@ void stream_changes(const ApiCall& call) {
   const std::string after = to ? table + "@" + *to : table;
   serve_read(call, ReadKind::kDownload, [&](ReadResponse& response) {
     TableChanges changes(call.client, before, after, response.watcher());
+    changes.add_takedowns(call.grant.includes(Right::kWrite), call.grant.tables);
     response.start(changes.summary(), {.content_type = "text/plain"},
                    {changes.takedown_watches(), TableChanges::kKeyColumn});
     changes.write_lines(std::bind_front(&ReadResponse::write, &response),

@@ -102,6 +102,7 @@ struct JobSetting {
     const pb::JobRecord& earlier = base->version.record;
     const std::string& removals = record.spec().removals_digest();
     return (!removals.empty() && (record.spec().merge() || removals != earlier.spec().removals_digest())) ||
+           (record.has_takedowns() && !earlier.applies_all_urls()) ||
            !std::ranges::includes(to_ids(earlier.takedowns()), to_ids(record.takedowns()));
   }
   bool out_of_patience(int64_t since_ms) const {

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/varint.h"
+#include "delta/hidden_urls.h"
 #include "format/codec.h"
 #include "job/versions.h"
 
@@ -172,7 +173,8 @@ uint64_t Records::digest_of(const pb::HiddenKeys& hidden) {
 
 void Records::index_takedown(pb::Takedown record) {
   Takedown& held = (record.staged_for() == 0 ? takedowns_ : staged_takedowns_)[record.request()];
-  const pb::HiddenKeys hidden = hidden_of(record);
+  pb::HiddenKeys hidden = hidden_of(record);
+  complete_urls(record, hidden);
   held.hidden = HiddenKeys(hidden);
   held.listed_bytes = held.hidden.listed_bytes();
   held.digest = digest_of(hidden);

@@ -4,7 +4,7 @@ import os
 import subprocess
 from random import Random
 
-from ..sorted_keys import changes
+from ..sorted_keys import changes, without_takedown_lines
 from .client import Client
 from .faults import Fault, cut_off, kill_machine, pause_node, rot_data, strike
 from .inputs import make_keys
@@ -29,7 +29,8 @@ def struck_in_a_diff(fault: Fault, takes_down: bool = False) -> Scenario:
         words = [str(bed.setup.binary), "diff", "t@1", "t@2", "--cluster", str(bed.file)]
 
         sent = bed.network.sent_bytes()
-        expect(subprocess.check_output(words, timeout=120) == expected, "a wrong diff")
+        whole = subprocess.check_output(words, timeout=120)
+        expect(without_takedown_lines(whole) == expected, "a wrong diff")
         expect(bed.network.sent_bytes() - sent < SIZE / 8, "a diff read more than the deltas")
         for node in bed.nodes[:3]:
             with subprocess.Popen(words, stdout=subprocess.PIPE) as diff:
@@ -37,7 +38,7 @@ def struck_in_a_diff(fault: Fault, takes_down: bool = False) -> Scenario:
                 begun = os.read(diff.stdout.fileno(), 1)  # its full pipe now holds it up
                 with strike(bed, fault, node, dice):
                     printed = begun + diff.communicate(timeout=120)[0]
-            expect(diff.returncode == 0 and printed == expected, f"a wrong diff without {node.name}")
+            expect(diff.returncode == 0 and printed == whole, f"a wrong diff without {node.name}")
             client.await_everyone()
             client.run("verify", "verify", "t", must_succeed=False)
             client.await_two_copies()

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from random import Random
 from typing import NamedTuple
 
+from ..sorted_keys import without_takedown_lines
 from .checker import TAKEN_DOWN
 from .ledger import Books, Keys, Read, difference, digest_of, shown
 from .other_reads import connect
@@ -86,6 +87,8 @@ class Patron:
         return f"{name}@{max(1, max(ledger.versions, default=0) + dice.choice((1, 0, 0, -1, -2)))}"
 
     def add(self, start: float, what: str, due: Due, text: bytes | None, is_whole: bool = True) -> None:
+        if text and (what.startswith("diff ") or "/changes?" in what):
+            text = without_takedown_lines(text)
         # Whether an old version is still kept is the clerk's to check.
         if text is not None or "@" not in what and "changes" not in what:
             size, digest = (0, None) if text is None else (len(text), digest_of(text))

@@ -270,6 +270,8 @@ def holds(op, s):
     if found := re.search(r"from (\d+) keys to (\d+)( apart)?", error):
         taken = current.content.count - int(found[1])
         return (taken > 0 if found[3] else taken == 0) and breaks_shrink(op, int(found[1]), int(found[2]))
+    if "was lifted just as" in error:
+        return int(re.findall(r"takedown (\d+)", error)[0]) not in dict(table.active)
     if "would bring back" in error:
         given = minus(op["input"], op["mask"])
         return unmarked(given, current.marks) is not given and not REMOVAL_OPTIONS & op["options"].keys()
@@ -308,10 +310,12 @@ def job_steps(op, s, at):
         if op["tries"]:
             yield s, None
         if not at[2]:
-            own, missing = [one.mask for _, one in table.active], []
+            own, missing = list(table.active), []
             for one in at[1]:
-                own.remove(one.mask) if one.mask in own else missing.append(one._replace(of_view=False))
-            yield s, (at[0], tuple(missing), True)
+                same = next((item for item in own if item[1].mask is one.mask), None)
+                own.remove(same) if same else missing.append(one)
+            missing += [item[1] for item in table.active if item not in own]  # should they be lifted
+            yield s, (at[0], tuple(one._replace(of_view=False) for one in missing), True)
             return
         backup, in_force = at[0], {one.origin for _, one in table.active}
         table = functools.reduce(Table.hide, [one for one in at[1] if one.origin not in in_force], table)

@@ -8,6 +8,8 @@ from pathlib import Path
 
 from cases.rig.basics import ROOT
 
+from sorted_keys import without_takedown_lines
+
 from recorder import keys
 from recorder.actor import REFUSAL, Actor
 from recorder.cluster import READER, C, ask, cli, said
@@ -27,6 +29,7 @@ class Reader(Actor):
         if status not in (200, 304):
             op["error"] = said(data)
             return None
+        data = without_takedown_lines(data) if op["kind"] == "diff" else data
         op.update(etag=fields.get("ETag"), got=old if status == 304 else digest(data))
         if remember:
             self.tags[name] = op["etag"], op["got"]
@@ -80,6 +83,7 @@ class Reader(Actor):
 
     def printed(self, op, status, out, error):
         status = 200 if status == 0 else 404 if re.search("no table named|has no version", error) else 0
+        out = without_takedown_lines(out) if op["kind"] == "diff" else out
         note(op, node="cli", status=status, got=digest(out), error=error, end="ok" if status else "error")
 
     def dawdle(self):

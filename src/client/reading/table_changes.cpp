@@ -1,6 +1,7 @@
 #include "client/reading/table_changes.h"
 
 #include "client/reading/line_buffer.h"
+#include "client/takedowns.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -39,8 +40,31 @@ TableChanges::TableChanges(ClusterClient& client, const std::string& before, con
     : before_(client, before, KeyBounds{}, std::nullopt, watcher, OpenTable::Purpose::kCompare),
       after_(client, after, KeyBounds{}, std::nullopt, watcher, OpenTable::Purpose::kCompare) {}
 
+// After both were opened, so that none falls between this answer and one from the second version on.
+void TableChanges::add_takedowns(bool may_list, const std::vector<std::string>& permitted) {
+  if (before_.summary().name() != after_.summary().name()) return;
+  pb::Request request;
+  request.mutable_takedown()->set_table(before_.summary().name());
+  request.mutable_takedown()->set_since_job(before_.summary().job());
+  request.mutable_takedown()->mutable_permitted()->Assign(permitted.begin(), permitted.end());
+  std::set<std::string> bare;
+  for (const auto changes = after_.client().ask<pb::TakedownList>(request, {.takes_stand_in = true});
+       const pb::Takedown& change : changes.takedowns()) {
+    Json json = {{"event", change.lifted_unix_ms() == 0 ? "takedown" : "lift"}};
+    if (may_list && change.id() != 0) {
+      json.update(takedown_json(change));
+      json.erase("state");
+      if (change.added_unix_ms() == 0) json = {{"event", json["event"]}, {"id", json["id"]}};
+    } else if (!bare.insert(json["event"]).second) {
+      continue;
+    }
+    takedown_lines_ += "!\t" + to_text(json, -1);
+  }
+}
+
 pb::TableSummary TableChanges::summary() const {
   pb::TableSummary both = after_.summary();
+  if (!takedown_lines_.empty()) both.set_job(checksum(takedown_lines_, both.job()));
   both.set_job(
       checksum(fmt::format("{} {}", before_.summary().job(), before_.summary().takedowns()), both.job()));
   // Even a takedown that a version has applied hides keys of the other.
@@ -72,6 +96,7 @@ void TableChanges::write_lines(const WriteLines& write, const std::function<void
          after_.summary().name(), after_.summary().version());
   }
   lines.flush();
+  if (!takedown_lines_.empty()) write(takedown_lines_);
 }
 
 void TableChanges::read(const Take& take, const KeyBounds& bounds) {

@@ -16,6 +16,11 @@ class TableChanges {
                const ReadWatcher& watcher)
       : before_(client, before, watcher), after_(client, after, watcher) {}
 
+  // Has `write_lines` end with a line for each takedown that was added or lifted since the first version's
+  // commit, if both are of one table: !, a TAB and JSON. Unless the reader `may_list` them, that says only
+  // which of the two has happened. `permitted` are the tables of its token, or none for all.
+  void add_takedowns(bool may_list = true, const std::vector<std::string>& permitted = {});
+
   // That of the second version, with a hash of both in place of its job and takedowns.
   pb::TableSummary summary() const;
   TakedownWatches takedown_watches() const { return {before_.takedown_watch(), after_.takedown_watch()}; }
@@ -41,6 +46,7 @@ class TableChanges {
 
   OpenTable before_;
   OpenTable after_;
+  std::string takedown_lines_;
 };
 
 }  // namespace prefixsort

@@ -105,12 +105,14 @@ bool TableSet::has_keys_hidden_by(TakedownWatch& watch) {
 // Each entry that `known` lacks costs a look-up.
 bool TableSet::has_any_of(const HiddenKeys& hidden, const HiddenKeys& known) {
   for (const auto list : {&HiddenKeys::keys, &HiddenKeys::prefixes, &HiddenKeys::urls}) {
+    std::string stem;
     KeyMatcher old(KeyList::Cursor(known.*list), KeyList::Cursor(known.*list));
     for (KeyList::Cursor listed(hidden.*list); listed.next();) {
       const std::string entry(listed.entry().key);
       if (old.seek(entry) == entry) continue;
+      if (list == &HiddenKeys::urls && std::exchange(stem, stem_of(entry)) == stem_of(entry)) continue;
       KeyBounds bounds = opened_;
-      bounds.keep_prefix(list == &HiddenKeys::urls ? std::string(stem_of(entry)) : entry);
+      bounds.keep_prefix(list == &HiddenKeys::urls ? stem : entry);
       if (list == &HiddenKeys::keys) bounds.to = entry + '\0';
       HiddenKeyMatcher matcher(hidden, bounds.from);
       for (Cursor keys(*this, bounds); keys.next();)

@@ -179,6 +179,12 @@ void CdxMatches::read(KeyBounds bounds, const Visit& visit) {
 }
 
 void CdxMatches::read_tables(KeyBounds bounds, const Visit& visit) {
+  for (const std::string& prefix : query_.several_prefixes()) {
+    KeyBounds part = bounds;
+    part.keep_prefix(prefix);
+    if (!part.is_empty() && !visit_all(TableSet::Cursor(tables_, part), guard_, visit)) return;
+  }
+  if (!query_.several_prefixes().empty()) return;
   for (const std::string& prefix : skipped_prefixes_) {
     if (bounds.to && prefix >= *bounds.to) break;
     if (prefix > bounds.from && !visit_all(TableSet::Cursor(tables_, {bounds.from, prefix}), guard_, visit))

@@ -6,6 +6,7 @@
 
 #include "base/ascii.h"
 #include "base/error.h"
+#include "cdx/browsertrix_keys.h"
 #include "cdx/surt.h"
 #include "http/cdx/cdx_time.h"
 
@@ -71,7 +72,7 @@ CdxQuery::CdxQuery(const Target& target, CdxVariant variant, size_t attempt, int
   // A capture that has no milliseconds is at their start.
   while (from_.size() > kSecondsDigits && from_.ends_with('0')) from_.pop_back();
   take_scope(target, attempt);
-  scope_from_ = resolves_revisits_ ? url_prefix_.value_or(bounds_.from) : bounds_.from;
+  set_bounds();
   take_order(target, now_ms);
   take_window(target);
   take_collapses(target);
@@ -112,11 +113,13 @@ void CdxQuery::take_scope(const Target& target, size_t attempt) {
       if (attempt + 1 < keys.size()) usual_prefix_ = key + " ";
     }
     if (attempt > 0 && is_dns) filters_.emplace_back("~url:[Dd][Nn][Ss]:", false);
-    bounds_.from = key + " " + from_;
-    if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
-    bounds_.keep_prefix(url_prefix_.emplace(key + " "));
+    is_exact_ = true;
+    take_prefixes(key, is_dns ? std::set<std::string>() : browsertrix_keys(url));
   } else if (type == "prefix") {
-    bounds_.keep_prefix(to_surt_prefix(url, attempt > 0));
+    // No indexer's key keeps the order of a query, or what follows a #.
+    const bool is_path = url.find_first_of("?#") == std::string_view::npos && !url.ends_with('.');
+    take_prefixes(to_surt_prefix(url, attempt > 0),
+                  is_path ? browsertrix_keys(url) : std::set<std::string>());
   } else if (type == "host") {
     bounds_.keep_prefix(host + ")/");
   } else if (type == "domain") {
@@ -128,7 +131,51 @@ void CdxQuery::take_scope(const Target& target, size_t attempt) {
   } else {
     fail(Fault::kUsage, "matchType must be exact, prefix, host or domain, not '{}'", type);
   }
-  if (may_fold && attempt == 0) usual_prefix_ = url_prefix_.value_or(type == "domain" ? host : bounds_.from);
+  if (may_fold && attempt == 0)
+    usual_prefix_ = type == "domain" ? host : (type == "host" ? bounds_.from : first_prefix_);
+}
+
+void CdxQuery::take_prefixes(const std::string& usual, const std::set<std::string>& others) {
+  const std::string end = is_exact_ ? " " : "";
+  std::set<std::string> all = {first_prefix_ = usual + end};
+  for (const std::string& other : others) all.insert(other + end);
+  for (const std::string& prefix : all) {
+    if (several_prefixes_.empty() || !prefix.starts_with(several_prefixes_.back()))
+      several_prefixes_.push_back(prefix);
+  }
+  if (several_prefixes_.size() == 1) first_prefix_ = std::exchange(several_prefixes_, {}).front();
+}
+
+// The usual one is looked for last, since the query reads that anyway unless the table has another.
+void CdxQuery::keep_prefixes(const std::function<bool(const std::string&)>& has_lines) {
+  if (several_prefixes_.empty()) return;
+  std::erase_if(several_prefixes_,
+                [&](const std::string& one) { return one != first_prefix_ && !has_lines(one); });
+  if (several_prefixes_.size() > 1 && !has_lines(first_prefix_)) std::erase(several_prefixes_, first_prefix_);
+  if (several_prefixes_.size() == 1) first_prefix_ = std::exchange(several_prefixes_, {}).front();
+  set_bounds();
+  bounds_.from = std::max(bounds_.from, window_.start.from);
+}
+
+void CdxQuery::set_bounds() {
+  if (!first_prefix_.empty()) bounds_ = {};
+  if (!several_prefixes_.empty()) {
+    bounds_.keep_prefix(several_prefixes_.back());
+    bounds_.from = several_prefixes_.front();
+  } else if (is_exact_) {
+    bounds_.from = url_prefix_.emplace(first_prefix_) + from_;
+    if (!to_.empty()) bounds_.to = first_prefix_ + to_ + "\xff";
+    bounds_.keep_prefix(first_prefix_);
+  } else if (!first_prefix_.empty()) {
+    bounds_.keep_prefix(first_prefix_);
+  }
+  scope_from_ = resolves_revisits_ ? url_prefix_.value_or(bounds_.from) : bounds_.from;
+}
+
+// Pages and resume keys are places in the table.
+bool CdxQuery::joins_keys() const {
+  return is_exact_ && !several_prefixes_.empty() && !closest_ms_ && !window_.page &&
+         !window_.shows_resume_key && window_.start.from.empty();
 }
 
 void CdxQuery::take_order(const Target& target, int64_t now_ms) {
@@ -208,12 +255,19 @@ void CdxQuery::take_output(const Target& target) {
 }
 
 bool CdxQuery::matches(const CdxLine& line) const {
+  const auto starts_it = [&](const std::string& prefix) { return line.text().starts_with(prefix); };
+  if (!several_prefixes_.empty() && std::ranges::none_of(several_prefixes_, starts_it)) return false;
   MatchTime time;
   return line.timestamp() >= from_ && line.timestamp().substr(0, to_.size()) <= to_ &&
          std::ranges::all_of(filters_, [&](const CdxFilter& filter) { return filter.passes(line, time); });
 }
 
 CdxQuery::Rank CdxQuery::rank(const CdxLine& line, int64_t position) const {
+  if (joins_keys()) {
+    constexpr int64_t kMiddle = INT64_MAX / 2;  // ranks are not negative
+    const int64_t sign = reverse_ ? -1 : 1;
+    return {kMiddle + (sign * unix_ms_of(line.timestamp())), sign * position};
+  }
   if (!closest_ms_) return {0, -position};
   return {std::abs(unix_ms_of(line.timestamp()) - *closest_ms_), position};
 }

@@ -28,6 +28,12 @@ class CdxQuery {
   // `attempt` is to be made.
   const std::optional<std::string>& usual_prefix() const { return usual_prefix_; }
 
+  // Indexers give some URLs several keys. At first the query spans them all. This narrows it to those of
+  // their prefixes that the table has.
+  void keep_prefixes(const std::function<bool(const std::string&)>& has_lines);
+  // If several are left, the lines that start with those. They ascend, and none starts another.
+  const std::vector<std::string>& several_prefixes() const { return several_prefixes_; }
+
   // The lines that may match.
   const KeyBounds& bounds() const { return bounds_; }
   // The same, with those that earlier answers had, and all that may be the original of a revisit.
@@ -57,6 +63,8 @@ class CdxQuery {
   using Rank = std::pair<int64_t, int64_t>;
   bool is_reversed() const { return reverse_; }
   bool is_sorted() const { return reverse_ || closest_ms_; }
+  // Whether one URL's captures under several keys must be put in the order of their times.
+  bool joins_keys() const;
   const std::optional<int64_t>& closest_ms() const { return closest_ms_; }
   Rank rank(const CdxLine& line, int64_t position) const;
 
@@ -69,6 +77,8 @@ class CdxQuery {
   enum class Output : uint8_t { kStored, kJson, kCdxj, kText };
 
   void take_scope(const Target& target, size_t attempt);
+  void take_prefixes(const std::string& usual, const std::set<std::string>& others);
+  void set_bounds();
   void take_order(const Target& target, int64_t now_ms);
   void take_window(const Target& target);
   void take_collapses(const Target& target);
@@ -79,6 +89,9 @@ class CdxQuery {
   std::string scope_from_;
   std::set<std::string> foreign_prefixes_;
   std::optional<std::string> url_prefix_;
+  std::string first_prefix_;  // the usual one, or else the only one left
+  std::vector<std::string> several_prefixes_;
+  bool is_exact_ = false;
   std::string from_;
   std::string to_;
   std::optional<std::string> usual_prefix_;

@@ -26,7 +26,13 @@ class BestLines {
  public:
   struct Line {
     std::string text;
+    std::string other;  // the stored line, unless the text is that
     uint64_t count = 0;
+
+    std::string_view stored() const {
+      return other.empty() ? std::string_view(text).substr(0, text.size() - 1) : other;
+    }
+    uint64_t bytes() const { return bytes_of(text) + other.size(); }
   };
   static uint64_t bytes_of(std::string_view text) { return text.size() + 128; }
 
@@ -34,12 +40,14 @@ class BestLines {
 
   bool admits(CdxQuery::Rank rank) const { return !dropped_from_ || rank < *dropped_from_; }
 
-  void add(CdxQuery::Rank rank, std::string text, uint64_t count) {
-    bytes_ += bytes_of(text);
-    lines_.emplace(rank, Line{std::move(text), count});
+  void add(CdxQuery::Rank rank, std::string_view stored, std::string text, uint64_t count) {
+    Line line{std::move(text), {}, count};
+    if (line.stored() != stored) line.other = stored;
+    bytes_ += line.bytes();
+    lines_.emplace(rank, std::move(line));
     while ((bytes_ > kSortBytes && lines_.size() > 1) || lines_.size() > wanted_) {
       const auto worst = lines_.extract(std::prev(lines_.end()));
-      bytes_ -= bytes_of(worst.mapped().text);
+      bytes_ -= worst.mapped().bytes();
       dropped_from_ = worst.key();
     }
   }
@@ -63,8 +71,8 @@ TableSet open_tables(const ApiCall& call, const KeyBounds& bounds, ReadResponse&
 
 class CdxSearch {
  public:
-  CdxSearch(const ApiCall& call, const CdxQuery& query, ReadResponse& response)
-      : query_(query), response_(response), tables_(open_tables(call, query.scope(), response)) {}
+  CdxSearch(TableSet& tables, const CdxQuery& query, ReadResponse& response)
+      : query_(query), response_(response), tables_(tables) {}
 
   void run() {
     ResponseHead head;
@@ -106,6 +114,8 @@ class CdxSearch {
 
   void write_lines() {
     if (const auto& closest_ms = query_.closest_ms()) return write_closest({*closest_ms});
+    if (query_.joins_keys())
+      return write_sorted({matches_.all()}, {}, window_.from_end ? count_surplus() : 0);
     if (query_.is_reversed()) {
       return go_backwards([&](const Stretch& stretch) {
         write_sorted({stretch}, {});
@@ -130,13 +140,21 @@ class CdxSearch {
       const uint64_t skipped = std::min(to_skip, count);
       to_skip -= skipped;
       if (skipped == count) return true;
-      const uint64_t passed = skipped + write_copies(query_.format(line), count - skipped);
+      const uint64_t passed = skipped + write_copies(line.text(), query_.format(line), count - skipped);
       if (!window_.shows_resume_key) return lines_left_ > 0;
       // The key names the next line of the answer, so the last answer has none.
-      if (passed < count)
-        write(fmt::format("\n{}\n", ResumeKey::of(line.text(), matches_.resumed_copies() + passed).text()));
-      return passed == count;
+      if (passed == count) return true;
+      response_.note_key(line.text());
+      write(fmt::format("\n{}\n", ResumeKey::of(line.text(), matches_.resumed_copies() + passed).text()));
+      return false;
     });
+  }
+
+  // How many more lines match than the limit allows.
+  uint64_t count_surplus() {
+    uint64_t lines = 0;
+    matches_.scan(matches_.all(), [&](const CdxLine&, uint64_t count) { return (lines += count) > 0; });
+    return lines - std::min(lines, lines_left_);
   }
 
   // Visits all matches, in stretches from the last to the first, until `visit` returns false.
@@ -189,18 +207,18 @@ class CdxSearch {
 
   int64_t next_step() { return std::exchange(step_lines_, std::min(2 * step_lines_, kMostStepLines)); }
 
-  void write_sorted(const std::vector<Stretch>& stretches, const TimeRing& ring) {
+  void write_sorted(const std::vector<Stretch>& stretches, const TimeRing& ring, uint64_t to_skip = 0) {
     std::optional<CdxQuery::Rank> last_written;
     TakedownGuard takedowns(tables_.takedown_watches());
     for (bool more = true; more && lines_left_ > 0;) {
-      BestLines best(lines_left_);
+      BestLines best(lines_left_ + to_skip);
       int64_t matches = 0;
       uint64_t bytes = 0;
       const auto take = [&](const CdxLine& line, uint64_t count) {
         const CdxQuery::Rank rank = query_.rank(line, matches);
         if (rank.first < ring.least_ms || rank.first > ring.most_ms) return true;
         ++matches;
-        if (rank > last_written && best.admits(rank)) best.add(rank, query_.format(line), count);
+        if (rank > last_written && best.admits(rank)) best.add(rank, line.text(), query_.format(line), count);
         if (std::cmp_less_equal(matches, lines_left_)) bytes += BestLines::bytes_of(line.text());
         if (!last_written && bytes > kMostPasses * kSortBytes)
           fail(Fault::kUsage,
@@ -210,21 +228,26 @@ class CdxSearch {
       for (const Stretch& stretch : stretches) matches_.scan(stretch, take);
       more = best.has_dropped();
       for (const auto& [rank, line] : best.lines()) {
-        // These lines no longer have their keys, so the rest must pass the scan's guard again.
+        // The rest must pass the scan's guard again.
         if (takedowns.look()) {
           more = true;
           break;
         }
-        write_copies(line.text, line.count);
+        const uint64_t skipped = std::min(to_skip, line.count);
+        to_skip -= skipped;
+        write_copies(line.stored(), line.text, line.count - skipped);
         last_written = rank;
       }
     }
   }
 
   // Returns how many the limit allows.
-  uint64_t write_copies(std::string_view text, uint64_t count) {
+  uint64_t write_copies(std::string_view stored, std::string_view text, uint64_t count) {
     count = std::min(count, lines_left_);
-    for (uint64_t copy = 0; copy < count; ++copy) write(text);
+    for (uint64_t copy = 0; copy < count; ++copy) {
+      response_.note_key(stored);
+      write(text);
+    }
     lines_left_ -= count;
     return count;
   }
@@ -237,7 +260,7 @@ class CdxSearch {
   const CdxQuery& query_;
   const CdxQuery::Window& window_ = query_.window();
   ReadResponse& response_;
-  TableSet tables_;
+  TableSet& tables_;
   CdxMatches matches_{tables_, query_, [this](uint64_t bytes) { response_.count_read(bytes); }};
   uint64_t lines_left_ = window_.limit;
   int64_t step_lines_ =
@@ -245,11 +268,15 @@ class CdxSearch {
   std::optional<GzipWriter> gzip_;
 };
 
-bool has_lines(const ApiCall& call, const std::string& prefix, ReadResponse& response) {
+KeyBounds bounds_of(const std::string& prefix) {
   KeyBounds bounds;
   bounds.keep_prefix(prefix);
-  TableSet tables = open_tables(call, bounds, response);
-  return TableSet::Cursor(tables, bounds).next();
+  return bounds;
+}
+
+bool has_lines(const ApiCall& call, const std::string& prefix, ReadResponse& response) {
+  TableSet tables = open_tables(call, bounds_of(prefix), response);
+  return TableSet::Cursor(tables, bounds_of(prefix)).next();
 }
 
 void search(const ApiCall& call) {
@@ -263,9 +290,12 @@ void search(const ApiCall& call) {
 void read_captures(const ApiCall& call, const Target& target, const CdxVariant& variant,
                    ReadResponse& response) {
   for (size_t attempt = 0;; ++attempt) {
-    const CdxQuery query(target, variant, attempt, call.came_unix_ms);
-    if (const auto& prefix = query.usual_prefix(); !prefix || has_lines(call, *prefix, response))
-      return CdxSearch(call, query, response).run();
+    CdxQuery query(target, variant, attempt, call.came_unix_ms);
+    if (const auto& prefix = query.usual_prefix(); prefix && !has_lines(call, *prefix, response)) continue;
+    TableSet tables = open_tables(call, query.scope(), response);
+    query.keep_prefixes(
+        [&](const std::string& one) { return TableSet::Cursor(tables, bounds_of(one)).next(); });
+    return CdxSearch(tables, query, response).run();
   }
 }
 

@@ -33,6 +33,7 @@ class OutbackAnswer : private ReadResponse {
  private:
   void start(const pb::TableSummary& version, ResponseHead head, BodyKeys keys) override;
   void write(std::string_view line) override;
+  void note_key(std::string_view key) override { response_.note_key(key); }
   void count_read(uint64_t bytes) override { response_.count_read(bytes); }
   ReadWatcher watcher() override { return response_.watcher(); }
 

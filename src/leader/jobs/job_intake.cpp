@@ -254,6 +254,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   if (const Ids takedowns = takedowns_to_apply(context_.records, spec, request.base_job());
       !takedowns.empty())
     *record.mutable_takedowns() = to_id_set(takedowns);
+  record.set_applies_all_urls(record.has_takedowns());
   Records::Change change;
   if (upload) {
     pb::Accepted not_yet;

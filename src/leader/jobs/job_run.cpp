@@ -221,7 +221,7 @@ void JobRun::commit(const auto& scheduler) {
   matches.describe(report_);
   if (base_files && record_.spec().merge()) matches.add_reused(*base_files);
   Records::Change change;
-  add_restored_takedowns(context_, record_.spec().table(), *job_.plan, change);
+  add_restored_takedowns(context_, record_, *job_.plan, change);
   if (is_fleeting(record_)) change.put("plan", record_.id(), *job_.plan);
   const auto pay = [&](uint64_t bytes) { return job_.budget.pay(bytes * (job_.keepers + 2)); };
   const StoredVersion* below = job_.base ? &job_.base->version : nullptr;

@@ -92,7 +92,7 @@ bool HiddenLists::make_room(int64_t now_ms) {
 void HiddenLists::check_keys_are_kept(const pb::HiddenList& list) const {
   for (const auto* takedown : find_takedowns(records_, list.table(), to_ids(list.takedowns()))) {
     const pb::Takedown& record = takedown->record;
-    if ((record.key_count() > 0 && takedown->hidden.keys.size() == 0) || record.forgotten_prefixes() > 0)
+    if (!has_its_lists(*takedown))
       fail(Fault::kConflict, "takedown {} of table {} has been lifted", record.id(), record.table());
   }
   if (hash_of_takedowns(records_, list.table(), to_ids(list.takedowns())) != list.takedowns_hash())

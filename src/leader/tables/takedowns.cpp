@@ -39,6 +39,13 @@ pb::Takedown as_stored(const Records& records, const Records::Takedown& held) {
   return takedown;
 }
 
+pb::Takedown as_listed(uint64_t id, const Records::Takedown& held) {
+  pb::Takedown listed = held.record;
+  listed.set_id(id);
+  listed.mutable_hidden()->set_prefixes(held.hidden.prefixes.stored());
+  return listed;
+}
+
 void add_reach(pb::Takedown& takedown, const std::string& table, uint64_t id) {
   pb::Takedown::Reach& reach = *takedown.add_reaches();
   reach.set_table(table);
@@ -138,13 +145,17 @@ void sweep_restores(Records& records) {
 }
 
 // A job must leave out the same keys on all nodes, so its takedowns keep theirs. An upload may yet need one
-// of its base's that is lifted meanwhile: see `takedowns_to_apply`.
+// of its base's that is lifted meanwhile: see `takedowns_to_apply`. A restore adds those of its backup again.
 bool is_applied(const Records& records, const pb::Takedown& takedown) {
   const std::map<std::string, uint64_t> ids = Records::ids_of(takedown);
   return std::ranges::any_of(records.jobs(), [&](const auto& entry) {
     const pb::JobRecord& job = entry.second;
     if (job.state() > pb::JOB_RUNNING || !ids.contains(table_of(job))) return false;
     const uint64_t id = ids.at(table_of(job));
+    if (job.spec().input_kind() == pb::INPUT_BACKUP) {
+      const pb::Plan plan = records.get<pb::Plan>("plan", job.id()).value_or(pb::Plan());
+      return std::ranges::binary_search(to_ids(plan.takedowns().held()), id);
+    }
     if (job.state() != pb::JOB_LOADING) return std::ranges::binary_search(to_ids(job.takedowns()), id);
     const auto files = records.get<pb::InputFiles>("files", job.offered_base());
     return files && std::ranges::binary_search(to_ids(files->takedowns()), id);
@@ -189,6 +200,43 @@ void lift(LeaderContext& context, const std::string& table, uint64_t id, const T
   write(records, takedown);
 }
 
+// A restore's client stages only the takedowns that the table lacks. This adds copies of those that have been
+// lifted since, in places after the others. Returns the places that stay empty.
+Ids stage_lifted(LeaderContext& context, const std::string& table, uint64_t job,
+                 pb::RestoredTakedowns& restored) {
+  Records& records = context.records;
+  Ids empty;
+  for (const uint64_t id : to_ids(restored.held())) {
+    const uint64_t place = restored.count();
+    const uint64_t request = restored.first_request() + place;
+    restored.set_count(place + 1);
+    const auto found = records.takedowns(table).find(id);
+    const Records::Takedown* held = found == records.takedowns(table).end() ? nullptr : found->second;
+    if (held != nullptr && held->record.lifted_unix_ms() == 0) {
+      empty.push_back(place);
+      continue;
+    }
+    if (records.has("takedown", request)) continue;
+    if (held == nullptr || !has_its_lists(*held))
+      fail(Fault::kConflict, "takedown {} was lifted just as the restore began; restore again", id);
+    pb::Takedown copy = as_stored(records, *held);
+    for (uint64_t number = 0; number < copy.pieces(); ++number) {
+      auto piece = records.get<pb::TakedownPiece>(Records::piece_kind(copy.request()), number)
+                       .value_or(pb::TakedownPiece());
+      piece.set_request(request);
+      piece.set_job(job);
+      records.write(Records::Change().put(Records::piece_kind(request), number, piece), charge_for(job));
+    }
+    copy.set_request(request);
+    copy.set_staged_for(job);
+    copy.clear_lifted_unix_ms();
+    copy.clear_lifted_by();
+    stage(context, table, std::move(copy));
+  }
+  restored.clear_held();
+  return empty;
+}
+
 // The last of a name stays, so that no id is given out twice.
 bool holds_a_count(const Records& records, const pb::Takedown& takedown) {
   return std::ranges::any_of(Records::ids_of(takedown),
@@ -217,6 +265,7 @@ void forget_longest_lifted(Records& records, std::vector<const Records::Takedown
 }  // namespace
 
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request) {
+  if (request.has_since_job()) return list_takedown_changes(context.records, request);
   const std::string& table = request.table();
   const TableRights rights(context.records, request.permitted());
   rights.check(table);
@@ -238,28 +287,62 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
   pb::TakedownList list;
   for (const auto& [id, takedown] : context.records.takedowns(table)) {
     if (takedown->record.table() == table && !rights.cover(takedown->record)) continue;
-    pb::Takedown& listed = *list.add_takedowns() = takedown->record;
-    listed.set_id(id);
-    listed.mutable_hidden()->set_prefixes(takedown->hidden.prefixes.stored());
+    *list.add_takedowns() = as_listed(id, *takedown);
   }
   return list;
 }
 
-void add_restored_takedowns(LeaderContext& context, const std::string& table, const pb::Plan& plan,
+pb::TakedownList list_takedown_changes(const Records& records, const pb::TakedownRequest& request) {
+  const TableRights rights(records, request.permitted());
+  const Records::Takedowns& takedowns = records.takedowns(request.table());
+  const pb::JobRecord& job = records.job(request.since_job());
+  const Ids in_force = to_ids(job.inheritance().takedowns_in_force());
+  pb::TakedownList changes;
+  for (uint64_t id = 1; id <= last_id(records, request.table()); ++id) {
+    const auto found = takedowns.find(id);
+    // One that was lifted and then forgotten is known only by its id.
+    pb::Takedown now = found == takedowns.end() ? pb::Takedown() : found->second->record;
+    bool is_added = id > job.inheritance().last_takedown();
+    bool is_lifted = found == takedowns.end() || now.lifted_unix_ms() != 0;
+    is_lifted &= is_added || std::ranges::binary_search(in_force, id);
+    if (!job.has_inheritance()) {  // release 0.9.0 or earlier made the version
+      is_added = now.added_unix_ms() >= job.submitted_unix_ms();
+      is_lifted = now.lifted_unix_ms() >= job.submitted_unix_ms();
+    }
+    if (!is_added && !is_lifted) continue;
+    if (found != takedowns.end()) now = as_listed(id, *found->second);
+    now.set_id(id);
+    if (now.table() == request.table() && !rights.cover(now)) now.Clear();
+    if (is_added) (*changes.add_takedowns() = now).clear_lifted_unix_ms();
+    if (is_lifted)
+      (*changes.add_takedowns() = now).set_lifted_unix_ms(std::max<int64_t>(now.lifted_unix_ms(), 1));
+  }
+  return changes;
+}
+
+bool has_its_lists(const Records::Takedown& takedown) {
+  const pb::Takedown& record = takedown.record;
+  return (record.key_count() == 0 || takedown.hidden.keys.size() > 0) && record.forgotten_prefixes() == 0;
+}
+
+void add_restored_takedowns(LeaderContext& context, const pb::JobRecord& restore, const pb::Plan& plan,
                             Records::Change& change) {
-  if (plan.takedowns().count() == 0) return;
+  const std::string& table = restore.spec().table();
+  pb::RestoredTakedowns restored = plan.takedowns();
+  const Ids empty = stage_lifted(context, table, restore.id(), restored);
+  if (restored.count() == empty.size()) return;
   const Records& records = context.records;
   // A restore that was ahead in the queue may have added the same.
   std::set<std::pair<uint64_t, int64_t>> in_force;
   for (const auto& [id, held] : records.takedowns(table))
     if (held->record.lifted_unix_ms() == 0) in_force.emplace(held->digest, held->record.added_unix_ms());
   ListSizes lists;
-  pb::RestoredTakedowns restored = plan.takedowns();
   Ids left_out;
   uint64_t job = 0;
   for (uint64_t at = 0; at < restored.count(); ++at) {
     // The whole cluster may have been restored to before this commit, whose takedowns have outlasted that.
-    if (records.takedowns_by_request().contains(restored.first_request() + at)) {
+    if (records.takedowns_by_request().contains(restored.first_request() + at) ||
+        std::ranges::binary_search(empty, at)) {
       left_out.push_back(at);
       continue;
     }
@@ -379,9 +462,12 @@ std::vector<const Records::Takedown*> find_takedowns(const Records& records, con
 }
 
 Ids takedowns_since(const Records& records, const pb::JobRecord& job) {
-  Ids ids;
-  std::ranges::set_difference(takedowns_in_force(records, job.spec().table()), to_ids(job.takedowns()),
-                              std::back_inserter(ids));
+  Ids ids = takedowns_in_force(records, job.spec().table());
+  const Ids applied = to_ids(job.takedowns());
+  std::erase_if(ids, [&](uint64_t id) {
+    return std::ranges::binary_search(applied, id) &&
+           (job.applies_all_urls() || records.takedowns(job.spec().table()).at(id)->hidden.urls.size() == 0);
+  });
   return ids;
 }
 

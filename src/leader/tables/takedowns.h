@@ -14,8 +14,11 @@ namespace prefixsort {
 // Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added, or stages
 // one for a restore.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
+// Answers a request with `since_job`: a takedown that was added since is listed as it then was, and one that
+// was lifted since as it now is. Those that the token may not list are bare.
+pb::TakedownList list_takedown_changes(const Records& records, const pb::TakedownRequest& request);
 // Has the write that commits a restore put those in force that it has staged. Throws if they do not fit.
-void add_restored_takedowns(LeaderContext& context, const std::string& table, const pb::Plan& plan,
+void add_restored_takedowns(LeaderContext& context, const pb::JobRecord& restore, const pb::Plan& plan,
                             Records::Change& change);
 // Lets those in force on each view reach all of its tables. They fall short once a view has been made anew,
 // and as release 0.8.0 stored them.
@@ -37,6 +40,9 @@ class PieceSweeper {
   };
   std::map<uint64_t, Progress> progress_;  // by request
 };
+
+// A lifted one loses them, unless they are short or a job needs them.
+bool has_its_lists(const Records::Takedown& takedown);
 
 // A view has its tables' too, with the table's position, counted from 1, in the upper half of each id.
 Ids takedowns_in_force(const Records& records, const std::string& table);

@@ -1,6 +1,7 @@
 #include "node/serving/stand_in.h"
 
 #include "job/versions.h"
+#include "leader/tables/takedowns.h"
 #include "leader/tables/version_view.h"
 #include "leader/tables/views.h"
 #include "node/serving/holdings.h"
@@ -112,6 +113,8 @@ std::string StandIn::answer(const pb::Request& request) {
   Loaded& loaded = *loaded_;
   if (request.has_read_hidden())
     return loaded.hidden.read(request.read_hidden(), steady_ms()).SerializeAsString();
+  if (request.has_takedown())
+    return list_takedown_changes(loaded.records, request.takedown()).SerializeAsString();
   if (request.open_table().has_held_takedowns())
     return view_takedowns(loaded.records, loaded.hidden, request.open_table()).SerializeAsString();
   const auto view_of = [&](uint64_t job) {
