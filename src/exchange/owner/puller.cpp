@@ -71,6 +71,17 @@ void Puller::ask(Pull& pull, uint64_t source, NodeId origin, int kind) {
   if (origin == self_ && origins_[origin].due_ms <= now_ms) start(pull, source, origin, now_ms);
 }
 
+// A job's nth pull goes after its earlier ones, and before any other job's nth.
+void Puller::join(Pull& pull, uint64_t job, const void* update) {
+  pull.job_ = job;
+  const size_t own = std::ranges::count(pulls_, job, &Pull::job_);
+  std::map<uint64_t, size_t> passed;  // by job
+  const auto place = std::ranges::find_if(
+      pulls_, [&](const Pull* other) { return passed[other->job_]++ >= own && passed[job] == own; });
+  pulls_.insert(place, &pull);
+  expected_.erase(update);
+}
+
 void Puller::settle_as_lost(const Pull& pull, std::optional<uint64_t> source) {
   for (Call& call : calls_) {
     for (Call::Part& part : call.parts) {

@@ -16,7 +16,8 @@ namespace prefixsort {
 // - One window limits the bytes that it has asked for. Left to TCP, a dozen origins answer at once, overflow
 //   the queue in front of the link, and a third of all bytes is sent twice.
 // - The oldest range goes first, and later ones fill what it leaves. So a range that waits costs the
-//   link nothing.
+//   link nothing. Jobs take turns, so a small one does not wait for a large one's ranges.
+// - Calls are spread over the origins, but one that answers quickly is asked again.
 // - An origin that is late gets no further call until it has answered, and one that fails gets a rest. But a
 //   slice's first call may only be waiting for the sort, so it holds up no slice that has begun.
 // - Small requests to one origin share a call, whichever ranges they are for. An update's requests are all
@@ -57,6 +58,7 @@ class Puller {
 
    private:
     friend class Puller;
+    uint64_t job_ = 0;
     std::map<std::pair<uint64_t, uint64_t>, int> queue_;  // the kinds, by the origin's place and the source
     int64_t held_until_ms_ = 0;                           // before that, its requests go only with others
   };
@@ -89,10 +91,7 @@ class Puller {
   std::shared_ptr<void> expect(const void* update);
 
   // These need the lock.
-  void join(Pull& pull, const void* update = nullptr) {
-    pulls_.push_back(&pull);
-    expected_.erase(update);
-  }
+  void join(Pull& pull, uint64_t job = 0, const void* update = nullptr);
   void leave(Pull& pull);                                          // its open requests are settled as lost
   void withdraw(Pull& pull, uint64_t source, NodeId origin);       // likewise, for one request
   void ask(Pull& pull, uint64_t source, NodeId origin, int kind);  // the kind is as for WindowSize
@@ -154,7 +153,7 @@ class Puller {
   std::mutex mutex_;
   unsigned computing_ = 0;  // updates
   std::set<const void*> expected_;
-  std::list<Pull*> pulls_;       // oldest first
+  std::list<Pull*> pulls_;       // each job's oldest first
   std::vector<Origin> origins_;  // by node
   Calls calls_;
   size_t prompt_calls_ = 0;

@@ -11,7 +11,9 @@ namespace {
 // Asks each origin once. The position is the origin's id.
 class OneStep : public Puller::Pull {
  public:
-  OneStep(Puller& puller, uint32_t range) : puller_(puller), range_(range) { puller.join(*this); }
+  OneStep(Puller& puller, uint32_t range, uint64_t job = 1) : puller_(puller), range_(range) {
+    puller.join(*this, job);
+  }
   OneStep(const OneStep&) = delete;
   OneStep& operator=(const OneStep&) = delete;
   ~OneStep() override {
@@ -52,6 +54,9 @@ class PullerTest : public testing::Test {
       network.serve([this](const std::shared_ptr<Incoming>& call) {
         const std::lock_guard lock(mutex);
         ++calls;
+        for (const auto request = parse<pb::Request>(call->body);
+             const auto& slice : request.slices().slices())
+          ranges.push_back(slice.range());
         paused ? held.push_back(call) : answer(*call);
       });
     }
@@ -74,6 +79,7 @@ class PullerTest : public testing::Test {
     std::atomic<bool> paused = false;
     std::atomic<int> calls = 0;
     std::atomic<int> most_replies = 1000;
+    std::vector<uint32_t> ranges;  // as they were asked for
     std::vector<std::shared_ptr<Incoming>> held;
     Network network;
   };
@@ -146,6 +152,17 @@ TEST_F(PullerTest, AnUpdateThatIsStuckDelaysOthersOnlyForAWhile) {
   Puller::Update ready(*puller_);
   ask_as(ready);
   EXPECT_TRUE(answers_reach(2));
+}
+
+TEST_F(PullerTest, JobsTakeTurnsWhicheverCameFirst) {
+  {
+    const auto lock = puller_->lock();
+    for (const uint64_t job : {1, 1, 1, 1, 2, 2, 1, 3})
+      puller_->ask(pulls_.emplace_back(*puller_, pulls_.size(), job), 1, 1, 0);
+  }
+  ASSERT_TRUE(answers_reach(8));
+  const std::lock_guard lock(origins_[0].mutex);
+  EXPECT_EQ(origins_[0].ranges, std::vector<uint32_t>({7, 4, 0, 5, 1, 2, 3, 6}));
 }
 
 TEST_F(PullerTest, RequestsBeyondTheCreditGoAgain) {

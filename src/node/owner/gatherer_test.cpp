@@ -206,6 +206,18 @@ TEST_P(GathererTest, SlicesWaitOnDiskForSourcesThatAreStillRead) {
   EXPECT_EQ(owner_->buffers.free_bytes, all_bytes);
 }
 
+TEST_P(GathererTest, ADiskThatTakesNoSlicesEndsTheAttemptsWithItsError) {
+  owner_->buffers.free_bytes = 0;
+  std::filesystem::remove_all(owner_->store.scratch());
+  start_all({1, 2}, true);
+  ASSERT_TRUE(at_last([&] { return ended() == kRanges && owner_->waiting_ranges == 0; }));
+  for (const auto& [range, outcome] : outcomes_) {
+    EXPECT_TRUE(outcome.error().starts_with("n0: ")) << outcome.error();
+    EXPECT_FALSE(outcome.has_culprit());
+    EXPECT_GT(outcome.spending().sort_bytes(), 0U);
+  }
+}
+
 TEST_P(GathererTest, WhatADroppedSourceSentIsPaidForBeforeItsKeysComeAgain) {
   start_all({2}, true);
   ASSERT_TRUE(at_last([&] { return owner_->network.meter().of_job(kJob).received[0] > 200'000; }));

@@ -31,7 +31,7 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
       gathering_(books.gathering != nullptr ? books.gathering : &alone_) {
   set_sources(std::move(source_set));
   const auto lock = node_.puller.lock();
-  node_.puller.join(*this, &task);
+  node_.puller.join(*this, job, &task);
 }
 
 RemoteSlices::~RemoteSlices() {
