@@ -4,7 +4,7 @@
 
 namespace prefixsort {
 
-void FileIndex::add(NodeId node, const pb::FileInfo& info) {
+void FileIndex::add(NodeId node, const pb::FileInfo& info, bool job_is_open) {
   OnNode& held = nodes_[node];
   JobFiles& files = jobs_[info.name().job()];
   const pb::Kind kind = info.name().kind();
@@ -15,7 +15,7 @@ void FileIndex::add(NodeId node, const pb::FileInfo& info) {
   ++version_;
   held.bytes += growth;
   files.stored_bytes += growth;
-  files.add(node, info);
+  files.add(node, info, job_is_open);
   if (listener_) listener_(to_key(info.name()), false);
 }
 

@@ -20,7 +20,7 @@ class FileIndex {
   };
   using Files = std::map<FileKey, Entry>;
 
-  void add(NodeId node, const pb::FileInfo& info);
+  void add(NodeId node, const pb::FileInfo& info, bool job_is_open = true);
   void remove(NodeId node, const pb::FileName& name);
   void clear(NodeId node);
   // It is told of each file that some node has listed or lost, and must not change the index.

@@ -24,20 +24,11 @@ pb::SourceMetadata essentials(const pb::SourceMetadata& metadata) {
 
 pb::SegmentMetadata essentials(const pb::SegmentMetadata& metadata) {
   pb::SegmentMetadata kept;
-  kept.set_range(metadata.range());
-  *kept.mutable_source_set() = metadata.source_set();
-  if (metadata.has_parent()) *kept.mutable_parent() = metadata.parent();
+  if (metadata.has_source_set()) *kept.mutable_source_set() = metadata.source_set();
   return kept;
 }
 
 }  // namespace
-
-pb::FileInfo abridged(pb::FileInfo info) {
-  if (info.name().kind() == pb::KIND_LAYER) return info;  // which no JobFiles holds
-  if (info.has_source()) *info.mutable_source() = essentials(info.source());
-  if (info.has_segment()) *info.mutable_segment() = essentials(info.segment());
-  return info;
-}
 
 const std::vector<NodeId>& JobFiles::holders(pb::Kind kind, uint64_t id) const {
   if (kind == pb::KIND_CHUNK) return chunks.contains(id) ? chunks.at(id) : kNoHolders;
@@ -48,9 +39,11 @@ const std::vector<NodeId>& JobFiles::holders(pb::Kind kind, uint64_t id) const {
 void JobFiles::abridge() {
   for (auto& [id, metadata] : sources) metadata = essentials(metadata);
   for (auto& [id, attempt] : attempts) attempt.metadata = essentials(attempt.metadata);
+  attempts_of_range.clear();
+  changed_ranges = std::vector<uint32_t>();
 }
 
-void JobFiles::add(NodeId node, const pb::FileInfo& info) {
+void JobFiles::add(NodeId node, const pb::FileInfo& info, bool is_open) {
   const pb::FileName& name = info.name();
   if (name.kind() == pb::KIND_LAYER) return;  // its node looks after it
   ++version;
@@ -59,7 +52,7 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
       ++inputs_version;
       if (!attempts.empty()) ++sources_changed;
     }
-    sources[name.id()] = info.source();
+    sources[name.id()] = is_open ? info.source() : essentials(info.source());
   } else if (name.kind() == pb::KIND_CHUNK) {
     ++inputs_version;
     add_once(chunks[name.id()], node);
@@ -67,9 +60,11 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
     damaged.emplace(node, name.id());
   } else {
     Attempt& attempt = attempts[name.id()];
-    attempt.metadata = info.segment();
-    add_once(attempts_of_range[attempt.metadata.range()], name.id());
-    changed_ranges.push_back(attempt.metadata.range());
+    attempt.metadata = is_open ? info.segment() : essentials(info.segment());
+    if (is_open) {
+      add_once(attempts_of_range[attempt.metadata.range()], name.id());
+      changed_ranges.push_back(attempt.metadata.range());
+    }
     if (name.kind() == pb::KIND_SEGMENT) {
       // The first copies are read first and kept if there are too many, and the latest news is the surest.
       if (std::ranges::count(attempt.copies, node) == 0) attempt.copies.insert(attempt.copies.begin(), node);
@@ -93,14 +88,15 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
     damaged.erase({node, name.id()});
   } else if (const auto found = attempts.find(name.id()); found != attempts.end()) {
     Attempt& attempt = found->second;
-    changed_ranges.push_back(attempt.metadata.range());
+    const auto of_range = attempts_of_range.find(attempt.metadata.range());
+    if (of_range != attempts_of_range.end()) changed_ranges.push_back(of_range->first);
     if (name.kind() == pb::KIND_SEGMENT) {
       std::erase(attempt.copies, node);
     } else {
       std::erase_if(attempt.recovery_files, is_named(node, name));
     }
     if (attempt.copies.empty() && attempt.recovery_files.empty()) {
-      std::erase(attempts_of_range[attempt.metadata.range()], name.id());
+      if (of_range != attempts_of_range.end()) std::erase(of_range->second, name.id());
       attempts.erase(found);
     }
   }

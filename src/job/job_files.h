@@ -24,7 +24,8 @@ struct JobFiles {
     std::vector<RecoveryFile> recovery_files;
   };
 
-  void add(NodeId node, const pb::FileInfo& info);
+  // Unless the job `is_open`, only what `abridge` would leave is kept.
+  void add(NodeId node, const pb::FileInfo& info, bool is_open = true);
   void remove(NodeId node, const pb::FileName& name);
   // Of a segment or a chunk.
   const std::vector<NodeId>& holders(pb::Kind kind, uint64_t id) const;
@@ -34,7 +35,7 @@ struct JobFiles {
   std::map<uint64_t, pb::SourceMetadata> sources;
   std::unordered_map<uint64_t, Attempt> attempts;
   std::map<uint64_t, std::vector<NodeId>> chunks;
-  std::map<uint32_t, Ids> attempts_of_range;
+  std::map<uint32_t, Ids> attempts_of_range;  // while the job is open
   std::set<std::pair<NodeId, uint64_t>> damaged;
 
   uint64_t count = 0;  // of files, with each copy and layer
@@ -45,9 +46,6 @@ struct JobFiles {
   uint64_t sources_changed = 0;
   std::vector<uint32_t> changed_ranges;  // taken by whoever follows the job
 };
-
-// What `JobFiles::abridge` would leave of it.
-pb::FileInfo abridged(pb::FileInfo info);
 
 struct PlacedFile {
   NodeId node = kNoNode;

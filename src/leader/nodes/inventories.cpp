@@ -122,7 +122,7 @@ void Inventories::add_file(NodeId node, const pb::FileInfo& info) {
     return;
   }
   if (!holds_what_is_due(node, info)) return index_.remove(node, info.name());
-  index_.add(node, std::ranges::count(open_jobs_, info.name().job()) > 0 ? info : abridged(info));
+  index_.add(node, info, std::ranges::count(open_jobs_, info.name().job()) > 0);
 }
 
 void Inventories::set_open_jobs(Ids jobs) {
