@@ -63,6 +63,19 @@ def test_a_removal_runs_only_the_ranges_at_its_ends(table):
     assert read(table.cluster, "t") == sorted(table.keys + more)
 
 
+def test_a_range_that_outgrows_the_others_is_split_by_itself(table):
+    rng = random.Random(4)
+    for _ in range(30):
+        keys = [b"4/4/4/" + rng.randbytes(50).hex().encode() for _ in range(100)]
+        report, _ = table.merge(keys, prefixes=[b"1/%d" % rng.randrange(7)])
+        assert table.ranges <= report["ranges"]
+        if report["ranges"] > table.ranges:
+            break
+    assert report["ranges"] > table.ranges
+    assert len(list(table.cluster.folder.glob(f"n*/data/{report['job']}/*"))) < 20
+    table.merge([b"4/4/4/8", b"6"], [keys[0]])
+
+
 def test_any_small_change_gives_the_keys_and_d_of_a_first_night(table):
     rng = random.Random(3)
     for _ in range(25):

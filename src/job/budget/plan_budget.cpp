@@ -10,7 +10,6 @@ namespace {
 
 // etcd takes its copy in base64, and over HTTP.
 constexpr uint64_t kEtcdCopies = 2;
-constexpr uint64_t kManifestLineBytes = 108;  // and the range's weight in the plan
 constexpr uint64_t kHeartbeatBytes = 144;
 
 }  // namespace

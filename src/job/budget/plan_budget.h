@@ -26,6 +26,7 @@ class PlanBudget {
   static constexpr uint64_t kNodeFundBytes = 4 << 10;
   // A task's calls, and the metadata that it answers with, but for lists of splits.
   static constexpr uint64_t kTaskBytes = 2000;
+  static constexpr uint64_t kManifestLineBytes = 108;  // and the range's weight in the plan
   // A key that shares under two bytes with the one before it can cost half a byte more than it earns.
   static constexpr uint64_t kSourceDebtBytes = 33 << 10;
   // A key that two bytes tell from all others can cost two bytes more.

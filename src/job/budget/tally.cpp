@@ -45,6 +45,7 @@ class Adder {
   }
 
   void add_gap(const StoredVersion& version, RangeSpan span) {
+    report_.set_ranges(report_.ranges() + span.end - span.begin);
     const LineSums sums = version.manifest.sums(span);
     read_ += sums.kept;
     kept_ += sums.kept;
@@ -54,6 +55,7 @@ class Adder {
   }
 
   void add_dropped_gap(const StoredVersion& version, RangeSpan span) {
+    report_.set_ranges(report_.ranges() + span.end - span.begin);
     const Totals dropped = version.manifest.sums(span).kept;
     left_out_ += dropped;
     keys_.base_left_out += dropped.keys;
@@ -70,6 +72,7 @@ class Adder {
     if (to_totals(metadata.input().totals()) != to_totals(report_.input().totals())) {
       fail(Fault::kBadInput, "the input changed between two readings of it; submit again once it is still");
     }
+    report_.set_ranges(report_.ranges() + 1);
     read_ += to_totals(metadata.read());
     kept_ += to_totals(metadata.kept());
     left_out_ += to_totals(metadata.change().left_out());
@@ -114,10 +117,8 @@ class Adder {
     report_changes(base_, {keys_.added, keys_.anew, keys_.base_left_out, input.keys, read_.keys, kept_.keys},
                    report_);
     *report_.mutable_kept() = to_message(kept_);
-    report_.set_ranges(base_.version != nullptr ? base_.version->items() : lines_.ranges_size());
     report_.set_prefix_sum(prefixes_.sum());
-    if (base_.version != nullptr) *lines_.mutable_numbers() = to_id_set(numbers_);
-    return {std::move(lines_), std::move(report_)};
+    return {std::move(lines_), std::move(numbers_), std::move(report_)};
   }
 
  private:

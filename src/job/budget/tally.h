@@ -14,7 +14,8 @@ constexpr uint64_t sort_bound(uint64_t prefix_sum, uint64_t nodes) {
 
 struct Tally {
   pb::Manifest manifest;  // the lines of the ranges that had a winner, or were dropped
-  pb::Report report;      // only the figures of the keys
+  Ids numbers;        // if the plan has gaps: for each line, the base's range that it is, or is a piece of
+  pb::Report report;  // only the figures of the keys
 };
 
 struct TallyBase {

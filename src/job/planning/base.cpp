@@ -25,7 +25,10 @@ std::vector<std::optional<Base::Overlap>> Base::overlaps(const pb::Plan& tonight
     for (size_t range = 0; range < found.size(); ++range) {
       if (std::ranges::binary_search(gaps, range)) continue;
       const uint32_t same = span(splitters, range).begin;
-      if (version.range(same).parts() > 0) found[range] = {same, true, {same}};
+      const Bounds bounds = Bounds::of_range(splitters, range);
+      const Bounds before = Bounds::of_range(version.splitters, same);
+      if (version.range(same).parts() > 0)
+        found[range] = {same, before.from == bounds.from && before.to == bounds.to, {same}};
     }
     return found;
   }

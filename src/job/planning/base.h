@@ -44,7 +44,7 @@ struct Base {
   };
   // For each of tonight's ranges. A gap has none.
   std::vector<std::optional<Overlap>> overlaps(const pb::Plan& tonight) const;
-  // For a plan with gaps, whose splitters are some of the base's: the base's ranges in each of its own.
+  // For a plan with gaps: the base's ranges in each of its own, or the one that this is a piece of.
   std::vector<RangeSpan> spans(const KeyList& splitters) const;
   RangeSpan span(const KeyList& splitters, size_t range) const;
   // Whether two machines have the range, so that the new version may take it over as it is held now.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "exchange/planning/plan.h"
 #include "input/decoding/foreign_formats.h"
 
 namespace prefixsort {
@@ -88,71 +89,136 @@ Changes find_changes(const Night& night, const RemovedKeys& removed, bool unique
   return changes;
 }
 
+// How a plan that runs every range cuts those of the base.
+struct Cuts {
+  KeyList splitters;
+  Ids updates;
+};
+
+class GapPlanner {
+ public:
+  GapPlanner(const Night& night, ClusterShape cluster)
+      : night_(night),
+        base_(night.base.version),
+        cluster_(cluster),
+        bytes_per_weight_(input_bytes_ / std::max(1.0, static_cast<double>(night.sample.total_count()))),
+        all_{.added = input_bytes_,
+             .size = input_bytes_ + static_cast<double>(base_.manifest.sums().front_coded_bytes)},
+        rule_(night, grain_for(night, all_, cluster), all_) {}
+
+  // One key gives nothing to split a range by, but a table with too few ranges is spread in any case.
+  bool would_cut(const Changes& changes) const {
+    CutRule rule = rule_;
+    return std::ranges::any_of(changes.touched, [&](const auto& one) {
+      const auto& [range, added] = one;
+      return (added.keys > 1 || deals_pieces(night_, cluster_)) && rule.cuts(drift_of(range, added));
+    });
+  }
+
+  // Call it once. With the prefixes of the ranges that stay.
+  std::pair<GapPlan, uint64_t> make(Changes changes, const Cuts* cuts) {
+    uint32_t passed = 0;
+    const auto gap = std::bind_front(&GapPlanner::add_gap, this);
+    for (const auto& [range, added] : changes.touched) {
+      changes.for_each_gap({std::exchange(passed, range + 1), range}, gap);
+      add_touched(range, drift_of(range, added).size, cuts);
+    }
+    changes.for_each_gap({passed, static_cast<uint32_t>(base_.items())}, gap);
+    plan_.set_uses_base(true);
+    plan_.set_splitters(splitters_.stored());
+    plan_.set_front_coded_bytes(static_cast<uint64_t>(all_.size));
+    *plan_.mutable_updates() = to_id_set(updates_);
+    *plan_.mutable_gaps() = to_id_set(gaps_);
+    if (!dropped_.empty()) *plan_.mutable_dropped() = to_id_set(dropped_);
+    // A split gives the later ranges new numbers, so all lines are written.
+    constexpr uint64_t kEmptyLineBytes = 8;
+    const uint64_t bytes = splits_ ? (base_.items() * PlanBudget::kManifestLineBytes) +
+                                         base_.splitters.bytes() + splitters_.bytes()
+                                   : dropped_ranges_ * kEmptyLineBytes;
+    return {{std::move(plan_), bytes * (cluster_.keepers + 2)}, staying_prefixes_};
+  }
+
+ private:
+  Drift drift_of(uint32_t range, const Added& added) const {
+    const auto before = static_cast<double>(base_.range(range).front_coded_bytes());
+    const double input = bytes_per_weight_ * static_cast<double>(added.weight);
+    return {before, input, input, before + input};
+  }
+
+  void add_range(const std::string& from, uint32_t weight) {
+    if (!plan_.weights().empty()) splitters_.add(from, 0);
+    plan_.add_weights(weight);
+    plan_.add_base_credits(0);
+  }
+
+  void add_gap(RangeSpan span, bool is_dropped) {
+    gaps_.push_back(plan_.weights_size());
+    if (is_dropped) {
+      dropped_.push_back(plan_.weights_size());
+      dropped_ranges_ += span.end - span.begin;
+    } else {
+      staying_prefixes_ += base_.manifest.sums(span).prefix_sum;
+    }
+    add_range(base_.lower_bound(span.begin), 1);
+  }
+
+  void add_touched(uint32_t range, double bytes, const Cuts* cuts) {
+    const Bounds bounds = Bounds::of_range(base_.splitters, range);
+    const auto [first, last] =
+        cuts != nullptr ? cuts->splitters.ranges_within(bounds.from, bounds.to) : std::pair(0U, 0U);
+    splits_ |= first < last;
+    for (uint32_t piece = first; piece <= last; ++piece) {
+      const bool moves = cuts != nullptr && !std::ranges::binary_search(cuts->updates, piece);
+      if (base_.range(range).parts() > 0 && !moves) updates_.push_back(plan_.weights_size());
+      add_range(cuts != nullptr && piece > first ? cuts->splitters.key(piece - 1) : bounds.from,
+                rule_.weight_of(bytes / (last + 1 - first)));
+    }
+  }
+
+  const Night& night_;
+  const StoredVersion& base_;
+  ClusterShape cluster_;
+  double input_bytes_ = static_cast<double>(night_.source_set.front_coded_bytes);
+  double bytes_per_weight_;
+  Drift all_;
+  CutRule rule_;
+  pb::Plan plan_;
+  KeyList splitters_;
+  Ids updates_;
+  Ids gaps_;
+  Ids dropped_;
+  uint64_t dropped_ranges_ = 0;
+  uint64_t staying_prefixes_ = 0;
+  bool splits_ = false;
+};
+
 }  // namespace
 
 std::optional<GapPlan> plan_gaps(const Night& night, const RemovedKeys& removed, const pb::JobRecord& job,
                                  ClusterShape cluster, const Sizing& sizing) {
-  constexpr uint64_t kEmptyLineBytes = 8;
   const StoredVersion& base = night.base.version;
   if (job.spec().layout().part_bytes() != base.record.spec().layout().part_bytes()) return std::nullopt;
-  Changes changes = find_changes(night, removed, job.spec().layout().unique());
+  const Changes changes = find_changes(night, removed, job.spec().layout().unique());
   if (changes.touched.size() == base.items()) return std::nullopt;
 
-  const auto input_bytes = static_cast<double>(night.source_set.front_coded_bytes);
-  const double bytes_per_weight =
-      input_bytes / std::max(1.0, static_cast<double>(night.sample.total_count()));
-  const Drift all{.added = input_bytes,
-                  .size = input_bytes + static_cast<double>(base.manifest.sums().front_coded_bytes)};
-  CutRule rule(night, grain_for(night, all, cluster), all);
-  GapPlan result;
-  pb::Plan& plan = result.plan;
-  KeyList splitters;
-  Ids updates;
-  Ids gaps;
-  Ids dropped;
-  uint64_t staying_prefixes = 0;
-  const auto add_range = [&](uint32_t first, uint32_t weight) {
-    if (first > 0) splitters.add(base.splitters.key(first - 1), 0);
-    plan.add_weights(weight);
-    plan.add_base_credits(0);
+  const auto plan_with = [&](const Cuts* cuts) -> std::optional<GapPlan> {
+    auto [gaps, staying_prefixes] = GapPlanner(night, cluster).make(changes, cuts);
+    // Removals leave the base's own D in doubt, but not that of the ranges which they do not reach.
+    SourceSet proven = night.source_set;
+    if (removed.keys.size() + removed.prefixes.size() > 0)
+      proven.prefix_credit +=
+          staying_prefixes - std::min(staying_prefixes, kBaseDebtBytes + job.base_credit());
+    if (plan_cost_bytes(proven, cluster, gaps.plan) + gaps.manifest_bytes >
+        bytes_for_ranges(proven, cluster, sizing))
+      return std::nullopt;
+    price_changes(gaps.plan, {night.base, proven, night.sample, true}, cluster);
+    return std::move(gaps);
   };
-  const auto add_gap = [&](RangeSpan span, bool is_dropped) {
-    gaps.push_back(plan.weights_size());
-    if (is_dropped) {
-      dropped.push_back(plan.weights_size());
-      result.dropped_bytes += (span.end - span.begin) * kEmptyLineBytes * (cluster.keepers + 2);
-    } else {
-      staying_prefixes += base.manifest.sums(span).prefix_sum;
-    }
-    add_range(span.begin, 1);
-  };
-  uint32_t passed = 0;
-  for (const auto& [range, added] : changes.touched) {
-    changes.for_each_gap({std::exchange(passed, range + 1), range}, add_gap);
-    const auto before = static_cast<double>(base.range(range).front_coded_bytes());
-    const double input = bytes_per_weight * static_cast<double>(added.weight);
-    const Drift drift{before, input, input, before + input};
-    result.has_large_range |= added.keys > 1 && rule.cuts(drift);
-    if (base.range(range).parts() > 0) updates.push_back(plan.weights_size());
-    add_range(range, rule.weight_of(drift.size));
-  }
-  changes.for_each_gap({passed, static_cast<uint32_t>(base.items())}, add_gap);
-  plan.set_uses_base(true);
-  plan.set_splitters(splitters.stored());
-  plan.set_front_coded_bytes(static_cast<uint64_t>(all.size));
-  *plan.mutable_updates() = to_id_set(updates);
-  *plan.mutable_gaps() = to_id_set(gaps);
-  if (!dropped.empty()) *plan.mutable_dropped() = to_id_set(dropped);
-
-  // Removals leave the base's own D in doubt, but not that of the ranges which they do not reach.
-  SourceSet proven = night.source_set;
-  if (removed.keys.size() + removed.prefixes.size() > 0)
-    proven.prefix_credit += staying_prefixes - std::min(staying_prefixes, kBaseDebtBytes + job.base_credit());
-  if (plan_cost_bytes(proven, cluster, plan) + result.dropped_bytes >
-      bytes_for_ranges(proven, cluster, sizing))
-    return std::nullopt;
-  price_changes(plan, {night.base, proven, night.sample, true}, cluster);
-  return result;
+  if (!GapPlanner(night, cluster).would_cut(changes)) return plan_with(nullptr);
+  const std::optional<pb::Plan> whole = plan_update(night, cluster, sizing).plan;
+  if (!whole) return plan_with(nullptr);
+  const Cuts cuts{KeyList(whole->splitters()), to_ids(whole->updates())};
+  return plan_with(&cuts);
 }
 
 }  // namespace prefixsort

@@ -18,8 +18,7 @@ struct RemovedKeys {
 
 struct GapPlan {
   pb::Plan plan;
-  uint64_t dropped_bytes = 0;    // what the lines of the dropped ranges cost
-  bool has_large_range = false;  // so a plan that splits it may be better
+  uint64_t manifest_bytes = 0;  // what its manifest costs, beyond a line for each attempt
 };
 
 // The night's sample must have all of its keys. Nothing if there would be no gap, or the bound cannot pay.

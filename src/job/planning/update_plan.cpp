@@ -87,7 +87,7 @@ class RangeCutter {
  public:
   RangeCutter(const Night& night, Grain grain, const Drift& all, ClusterShape cluster)
       : night_(night),
-        deals_pieces_(only_adds(night) && night.base.version.items() < kEnoughRangesPerNode * cluster.nodes),
+        deals_pieces_(deals_pieces(night, cluster)),
         mean_bytes_(grain.wanted_bytes),
         rule_(night, grain, all),
         splitter_room_bytes_(room_for_splitters(night.base.version.splitters, cluster)),
@@ -289,6 +289,10 @@ Grain grain_for(const Night& night, const Drift& all, ClusterShape cluster) {
   return {
       total_bytes / static_cast<double>(wanted_tonight(night, static_cast<uint64_t>(total_bytes), cluster)),
       total_bytes / static_cast<double>(usual_ranges(night, static_cast<uint64_t>(total_bytes), cluster))};
+}
+
+bool deals_pieces(const Night& night, ClusterShape cluster) {
+  return only_adds(night) && night.base.version.items() < kEnoughRangesPerNode * cluster.nodes;
 }
 
 CutRule::CutRule(const Night& night, Grain grain, const Drift& all)

@@ -46,6 +46,9 @@ struct Grain {
 };
 Grain grain_for(const Night& night, const Drift& all, ClusterShape cluster);
 
+// Whether the pieces of a small range get new owners.
+bool deals_pieces(const Night& night, ClusterShape cluster);
+
 // Which of the base's ranges a night cuts up.
 class CutRule {
  public:

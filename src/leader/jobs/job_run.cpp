@@ -225,7 +225,7 @@ void JobRun::commit(const auto& scheduler) {
   if (is_fleeting(record_)) change.put("plan", record_.id(), *job_.plan);
   const auto pay = [&](uint64_t bytes) { return job_.budget.pay(bytes * (job_.keepers + 2)); };
   const StoredVersion* below = job_.base ? &job_.base->version : nullptr;
-  const pb::Manifest layer = make_layer(std::move(result.manifest), *job_.plan, below, pay);
+  const pb::Manifest layer = make_layer(std::move(result.manifest), result.numbers, *job_.plan, below, pay);
   check_layer(layer, uses_base() ? below : nullptr, kept);
   change.put("manifest", record_.id(), layer);
   if (job_.base && uses_base()) {

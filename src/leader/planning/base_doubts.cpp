@@ -9,6 +9,7 @@ void BaseDoubts::advance() {
   const World& world = job_.world;
   answers_.resize(world.nodes.size());
   is_settled_ = true;
+  const bool has_news = checks_.take_news();
   for (NodeId node = 0; node < answers_.size(); ++node) {
     NodeView view = world.nodes[node];
     view.drained &= !job_.base->counts_leaving_holders;
@@ -19,9 +20,10 @@ void BaseDoubts::advance() {
       if (!answer.is_awaited && answer.rest_until_ms <= world.now_ms) ask(node);
     }
     // One that fails is set aside, and the base is then repaired.
-    std::erase_if(answer.doubts, [&](const pb::FileName& name) {
-      return std::ranges::count(job_.context.files.holders(name), node) == 0 || checks_.require(node, name);
-    });
+    if (std::exchange(answer.is_new, false) || has_news)
+      std::erase_if(answer.doubts, [&](const pb::FileName& name) {
+        return std::ranges::count(job_.context.files.holders(name), node) == 0 || checks_.require(node, name);
+      });
     is_settled_ &= answer.doubts.empty();
   }
   checks_.start(job_.commands, Counter::kReplication);
@@ -36,6 +38,7 @@ void BaseDoubts::ask(NodeId node) {
     Answer& answer = answers_[node] = {.rest_until_ms = reply.error ? job_.now_ms() + kPauseMs : 0};
     if (reply.error || !job_.base) return;
     answer.world_version = began;
+    answer.is_new = true;
     answer.doubts = unpack_names(parse<pb::SegmentNames>(reply.body));
     std::erase_if(answer.doubts,
                   [&](const pb::FileName& name) { return !job_.base->version.files.contains(name.job()); });

@@ -18,6 +18,7 @@ class BaseDoubts {
  private:
   struct Answer {
     bool is_awaited = false;
+    bool is_new = false;
     int64_t rest_until_ms = 0;
     uint64_t world_version = 0;  // when it was asked for; 0 if there is none
     std::vector<pb::FileName> doubts;

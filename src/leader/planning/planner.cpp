@@ -205,14 +205,14 @@ void Planner::try_base(Draft& draft, const Base& base) {
   }
   if (draft.proof) night.base_credits = draft.proof->credits();
   night.may_join = draft.proof && draft.sizing.training.max_bytes() == 0;
-  std::optional<GapPlan> gaps;
-  if (draft.few_keys && draft.few_keys->has_all() && !draft.proof)
-    gaps = plan_gaps(night, draft.few_keys->removed(), job_.record, shape(), draft.sizing);
-  Update update = gaps && !gaps->has_large_range ? Update() : plan_update(night, shape(), draft.sizing);
-  if (gaps && (!update.plan || update.plan->splitters() == base.plan().splitters())) {
-    job_.budget.charge(gaps->dropped_bytes);
-    update.plan = std::move(gaps->plan);
+  if (draft.few_keys && draft.few_keys->has_all() && !draft.proof) {
+    if (auto gaps = plan_gaps(night, draft.few_keys->removed(), job_.record, shape(), draft.sizing)) {
+      job_.budget.charge(gaps->manifest_bytes);
+      draft.plan = std::move(gaps->plan);
+      return;
+    }
   }
+  Update update = plan_update(night, shape(), draft.sizing);
   draft.plan = std::move(update.plan);
   if (draft.plan) return;
   if (update.wanted_bytes > 0) return find_funds(draft, base, update.wanted_bytes);

@@ -32,6 +32,30 @@ std::string splitters_of(const Records& records, uint64_t job, const pb::Manifes
                                : found_or_gone(records.get<pb::Plan>("plan", job)).splitters();
 }
 
+// A first layer, of a job's lines and those that the base has in its gaps.
+pb::Manifest with_all_lines(const pb::Manifest& lines, const Ids& numbers, const pb::Plan& plan,
+                            const StoredVersion& base) {
+  pb::Manifest layer;
+  int at = 0;
+  for (size_t number = 0; number < base.items(); ++number) {
+    const int first = at;
+    for (; at < lines.ranges_size() && numbers[at] == number; ++at) *layer.add_ranges() = lines.ranges(at);
+    if (at == first) (*layer.add_ranges() = base.range(number)).set_job(base.file(number).job());
+  }
+  const KeyList tonight(plan.splitters());
+  KeyList::Cursor own(tonight);
+  bool has_own = own.next();
+  KeyList splitters;
+  for (KeyList::Cursor old(base.splitters); old.next(); splitters.add(old.entry().key, 0)) {
+    for (; has_own && own.entry().key <= old.entry().key; has_own = own.next())
+      splitters.add(own.entry().key, 0);
+  }
+  for (; has_own; has_own = own.next()) splitters.add(own.entry().key, 0);
+  invariant(std::cmp_equal(splitters.size() + 1, layer.ranges_size()), "the ranges tile the key space");
+  layer.set_splitters(splitters.stored());
+  return layer;
+}
+
 }  // namespace
 
 std::optional<pb::Manifest> find_layer(const Records& records, uint64_t job) {
@@ -83,8 +107,8 @@ pb::Plan plan_of(const Records& records, const StoredVersion& version) {
   return plan;
 }
 
-pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVersion* base,
-                        const std::function<bool(uint64_t bytes)>& pay) {
+pb::Manifest make_layer(pb::Manifest lines, const Ids& numbers, const pb::Plan& plan,
+                        const StoredVersion* base, const std::function<bool(uint64_t bytes)>& pay) {
   const auto scaled = [](auto bytes, auto times, auto over) {
     return static_cast<uint64_t>(static_cast<double>(bytes) * static_cast<double>(times) /
                                  std::max(1.0, static_cast<double>(over)));
@@ -112,13 +136,15 @@ pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVe
     }
     return lines;
   }
-  std::map<uint64_t, pb::Manifest::Range> taken;
-  for (int at = 0; const uint64_t number : to_ids(lines.numbers())) {
-    pb::Manifest::Range& line = *lines.mutable_ranges(at++);
+  for (int at = 0; at < lines.ranges_size(); ++at) {
+    pb::Manifest::Range& line = *lines.mutable_ranges(at);
     line.set_front_coded_bytes(line.kept().bytes() / 2);  // if the range was empty
-    estimate_from(base->range(number), line);
-    taken[number] = std::move(line);
+    estimate_from(base->range(numbers[at]), line);
   }
+  if (std::ranges::adjacent_find(numbers) != numbers.end())
+    return with_all_lines(lines, numbers, plan, *base);
+  std::map<uint64_t, pb::Manifest::Range> taken;
+  for (int at = 0; at < lines.ranges_size(); ++at) taken[numbers[at]] = std::move(*lines.mutable_ranges(at));
   pb::Manifest layer;
   std::span below = base->manifest.layers();
   for (; !below.empty(); below = below.first(below.size() - 1)) {
@@ -126,20 +152,20 @@ pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVe
     if (top.ranges_size() > 2 * std::ssize(taken) ||
         !pay(top.ByteSizeLong() + (below.size() == 1 ? base->splitters.bytes() : 0)))
       break;
-    const Ids numbers = to_ids(top.numbers());
+    const Ids its_numbers = to_ids(top.numbers());
     for (int at = 0; at < top.ranges_size(); ++at) {
-      const auto [line, is_new] = taken.emplace(below.size() == 1 ? at : numbers[at], top.ranges(at));
+      const auto [line, is_new] = taken.emplace(below.size() == 1 ? at : its_numbers[at], top.ranges(at));
       if (is_new && line->second.job() == 0) line->second.set_job(below.back().job);
     }
   }
-  Ids numbers;
+  Ids all_numbers;
   for (auto& [number, line] : taken) {
-    numbers.push_back(number);
+    all_numbers.push_back(number);
     *layer.add_ranges() = std::move(line);
   }
   for (const Manifest::Layer& kept : below) layer.add_layers(kept.job);
   if (below.empty()) layer.set_splitters(base->splitters.stored());
-  if (!below.empty()) *layer.mutable_numbers() = to_id_set(numbers);
+  if (!below.empty()) *layer.mutable_numbers() = to_id_set(all_numbers);
   return layer;
 }
 

@@ -32,11 +32,11 @@ std::optional<pb::Manifest> find_layer(const Records& records, uint64_t job);
 // The job's plan, with a range for each of the version's.
 pb::Plan plan_of(const Records& records, const StoredVersion& version);
 
-// Completes the lines that a job has made. If they are not all, they go on top of the base's layers, and take
-// in those of about their size. So a stack has at most log2(ranges) layers. `pay` may refuse the bytes for
-// that.
-pb::Manifest make_layer(pb::Manifest lines, const pb::Plan& plan, const StoredVersion* base,
-                        const std::function<bool(uint64_t bytes)>& pay);
+// Completes the lines that a job has made. If its plan has gaps, `numbers` has the base's range for each.
+// Unless one was split, they then go on top of the base's layers, and take in those of about their size. So a
+// stack has at most log2(ranges) layers. `pay` may refuse the bytes for that.
+pb::Manifest make_layer(pb::Manifest lines, const Ids& numbers, const pb::Plan& plan,
+                        const StoredVersion* base, const std::function<bool(uint64_t bytes)>& pay);
 
 // Throws unless a version with this layer could be loaded, and would have these keys. `base` is null for a
 // job that does not use one, whose record will then say that all of its segments are its own.
