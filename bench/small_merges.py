@@ -63,7 +63,7 @@ def built_table(
 ) -> Iterator[tuple[Product, list[Summary]]]:
     """Add to the list whatever is merged. At the end, the table and its D are checked against it."""
     binary, keys = options.binary.resolve(), work / "keys"
-    given = generate(binary, keys, min(size, 4 * DAY_BYTES), 1000)
+    given = generate(binary, keys, min(size, 4 * DAY_BYTES), 1000, options.kind)
     choices = ProductOptions(NODES, options.memory, "after-commit", "network")
     workload = Workload(work, work, add_up(given), 0)
     with start_product(Product(binary.name, binary, choices, None, workload, work / "cluster")) as product:
@@ -71,7 +71,7 @@ def built_table(
         report = product.work / "report.json"
         run(product.command("job", "wait", json.loads(report.read_text())["job"], "--mirrored"))
         for done in range(4 * DAY_BYTES, size, DAY_BYTES):
-            given += generate(binary, keys, min(DAY_BYTES, size - done), 1000 + len(given))
+            given += generate(binary, keys, min(DAY_BYTES, size - done), 1000 + len(given), options.kind)
             run_job(product, "merge", keys)
         await_quiet(product)
         yield product, given
@@ -93,7 +93,7 @@ def measure(options: argparse.Namespace, size: int, work: Path) -> None:
         print_medians("one line", runs[1:])
         runs = []
         for seed in range(2, 5):
-            given += (added := generate(product.binary, keys, size * 3 // 1000, seed))
+            given += (added := generate(product.binary, keys, size * 3 // 1000, seed, options.kind))
             runs.append(run_job(product, "merge", keys))
         print_medians("0.3%", runs, add_up(added).keys)
 
@@ -101,6 +101,7 @@ def measure(options: argparse.Namespace, size: int, work: Path) -> None:
 def add_options(parser: argparse.ArgumentParser, sizes: list[int]) -> None:
     parser.add_argument("--megabytes", type=int, nargs="+", default=sizes, help="of each table")
     parser.add_argument("--memory", default="256M", help=f"of each of the {NODES} nodes")
+    parser.add_argument("--kind", default="urls", help="what `prefixsort gen` writes")
     parser.add_argument("--binary", type=Path, default=BUILD / "prefixsort")
 
 

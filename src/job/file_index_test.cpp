@@ -32,7 +32,7 @@ TEST(FileIndexTest, AMirroredRangeOfAnEndedJobTakesUnderAKibibyte) {
   index.of_job(2).abridge();
   EXPECT_LE(::mallinfo2().uordblks, before + (kRanges * size_t{1024}));
   EXPECT_EQ(index.holders(delta(7).name()), (std::vector<NodeId>{107, 7}));
-  EXPECT_EQ(to_ids(index.of_job(2).attempts.at(7).metadata.source_set()), (Ids{1, 2, 3}));
+  EXPECT_EQ(to_ids(index.of_job(2).attempts.at(7).metadata().source_set()), (Ids{1, 2, 3}));
 }
 
 }  // namespace

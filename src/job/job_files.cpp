@@ -22,9 +22,10 @@ pb::SourceMetadata essentials(const pb::SourceMetadata& metadata) {
   return kept;
 }
 
-pb::SegmentMetadata essentials(const pb::SegmentMetadata& metadata) {
-  pb::SegmentMetadata kept;
-  if (metadata.has_source_set()) *kept.mutable_source_set() = metadata.source_set();
+std::shared_ptr<const pb::SegmentMetadata> essentials(const pb::SegmentMetadata& metadata) {
+  if (!metadata.has_source_set()) return nullptr;
+  const auto kept = std::make_shared<pb::SegmentMetadata>();
+  *kept->mutable_source_set() = metadata.source_set();
   return kept;
 }
 
@@ -38,7 +39,7 @@ const std::vector<NodeId>& JobFiles::holders(pb::Kind kind, uint64_t id) const {
 
 void JobFiles::abridge() {
   for (auto& [id, metadata] : sources) metadata = essentials(metadata);
-  for (auto& [id, attempt] : attempts) attempt.metadata = essentials(attempt.metadata);
+  for (auto& [id, attempt] : attempts) attempt.held = essentials(attempt.metadata());
   attempts_of_range.clear();
   changed_ranges = std::vector<uint32_t>();
 }
@@ -60,10 +61,11 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info, bool is_open) {
     damaged.emplace(node, name.id());
   } else {
     Attempt& attempt = attempts[name.id()];
-    attempt.metadata = is_open ? info.segment() : essentials(info.segment());
+    attempt.held =
+        is_open ? std::make_shared<const pb::SegmentMetadata>(info.segment()) : essentials(info.segment());
     if (is_open) {
-      add_once(attempts_of_range[attempt.metadata.range()], name.id());
-      changed_ranges.push_back(attempt.metadata.range());
+      add_once(attempts_of_range[attempt.metadata().range()], name.id());
+      changed_ranges.push_back(attempt.metadata().range());
     }
     if (name.kind() == pb::KIND_SEGMENT) {
       // The first copies are read first and kept if there are too many, and the latest news is the surest.
@@ -88,7 +90,7 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
     damaged.erase({node, name.id()});
   } else if (const auto found = attempts.find(name.id()); found != attempts.end()) {
     Attempt& attempt = found->second;
-    const auto of_range = attempts_of_range.find(attempt.metadata.range());
+    const auto of_range = attempts_of_range.find(attempt.metadata().range());
     if (of_range != attempts_of_range.end()) changed_ranges.push_back(of_range->first);
     if (name.kind() == pb::KIND_SEGMENT) {
       std::erase(attempt.copies, node);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <unordered_map>
 #include <vector>
@@ -20,8 +21,12 @@ struct JobFiles {
   };
   struct Attempt {
     std::vector<NodeId> copies;  // first, so that a look-up finds it in the cache line of its key
-    pb::SegmentMetadata metadata;
+    std::shared_ptr<const pb::SegmentMetadata> held;  // null for most deltas, once their job has ended
     std::vector<RecoveryFile> recovery_files;
+
+    const pb::SegmentMetadata& metadata() const {
+      return held ? *held : pb::SegmentMetadata::default_instance();
+    }
   };
 
   // Unless the job `is_open`, only what `abridge` would leave is kept.

@@ -28,7 +28,7 @@ MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const p
   }
   // No two ranges share a key.
   for (const uint64_t attempt : winners) {
-    const pb::Matches& matches = files.attempts.at(attempt).metadata.change().matches();
+    const pb::Matches& matches = files.attempts.at(attempt).metadata().change().matches();
     add(matches);
     least_ += matches.repeats() ? 0 : matches.keys();
   }

@@ -448,7 +448,7 @@ TEST_P(ChainsOfNights, SoAreThoseOfMergesThatLeaveMostRangesAlone) {
 
 TEST_P(ChainsOfNights, SoAreThoseOnTheRealStoreAndKeepers) {
   Tallies seen;
-  for_each_seed(100, [&](uint64_t seed) {
+  for_each_seed(200, [&](uint64_t seed) {
     if (seed % kShards == GetParam()) Chain(seed, seen, Extra::kRealStorage).run();
   });
   for (const char* event : {"losses of etcd", "keepers gone back", "rot on a running node",

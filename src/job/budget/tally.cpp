@@ -137,10 +137,10 @@ class Adder {
 
 Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base) {
   invariant(winners.size() == splitters.size() + 1, "the ranges tile the key space");
-  Adder adder(base, files.attempts.at(std::ranges::max(winners)).metadata.input());
+  Adder adder(base, files.attempts.at(std::ranges::max(winners)).metadata().input());
   for (size_t range = 0; range < winners.size(); ++range) {
     if (base.version == nullptr || winners[range] != 0) {
-      const pb::SegmentMetadata& metadata = files.attempts.at(winners[range]).metadata;
+      const pb::SegmentMetadata& metadata = files.attempts.at(winners[range]).metadata();
       invariant(metadata.range() == range, "each range has its own attempt");
       adder.add_winner(winners[range], metadata, splitters);
     } else if (std::ranges::binary_search(base.dropped, range)) {

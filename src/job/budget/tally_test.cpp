@@ -10,13 +10,20 @@ struct Finished {
   Ids winners;
 };
 
+pb::SegmentMetadata& edit(Finished& finished, uint64_t attempt) {
+  JobFiles::Attempt& one = finished.files.attempts[attempt];
+  const auto own = std::make_shared<pb::SegmentMetadata>(one.metadata());
+  one.held = own;
+  return *own;
+}
+
 Finished finish_ranges(const Origins& origins, const KeyList& splitters, uint64_t seed) {
   TestExchange exchange(origins, seed);
   exchange.layout.set_unique(seed % 2 == 1);
   Finished finished;
   for (uint32_t range = 0; range <= splitters.size(); ++range) {
     exchange.options.bounds = Bounds::of_range(splitters, range);
-    pb::SegmentMetadata& metadata = finished.files.attempts[range].metadata = exchange.pull().metadata;
+    pb::SegmentMetadata& metadata = edit(finished, range) = exchange.pull().metadata;
     metadata.set_range(range);
     finished.winners.push_back(range);
   }
@@ -47,11 +54,11 @@ TEST(Tally, RefusesRangesThatAreNotTheInput) {
   // A key lost, a key doubled, and a pair swapped for another pair, which XOR would miss.
   for (const KeyCounts& keys : Origins{{{"x", 2}, {"y", 1}}, {{"x", 3}, {"y", 2}}, {{"x", 2}, {"z", 2}}}) {
     Finished changed = honest;
-    *changed.files.attempts[1].metadata.mutable_read() = to_message(totals_of(keys));
+    *edit(changed, 1).mutable_read() = to_message(totals_of(keys));
     EXPECT_THROW(tally(changed.files, changed.winners, splitters), Error);
   }
   Finished reread = honest;
-  reread.files.attempts[1].metadata.mutable_input()->mutable_totals()->set_digest(1);
+  edit(reread, 1).mutable_input()->mutable_totals()->set_digest(1);
   EXPECT_THROW(tally(reread.files, reread.winners, splitters), Error);
 }
 
@@ -71,7 +78,7 @@ TEST(Tally, AnAppendRemovesNothing) {
 TEST(Tally, CountsOnlyTheBasesKeysAsRemoved) {
   // The base has a and b, and the input c and five x. The job removes b and x.
   Finished finished = finish_ranges({{{"a", 1}, {"c", 1}}}, {}, 0);
-  pb::SegmentMetadata& range = finished.files.attempts[0].metadata;
+  pb::SegmentMetadata& range = edit(finished, 0);
   *range.mutable_input()->mutable_totals() = to_message(totals_of({{"c", 1}, {"x", 5}}));
   *range.mutable_change()->mutable_left_out() = to_message(totals_of({{"b", 1}, {"x", 5}}));
   range.mutable_change()->set_input_left_out(5);
@@ -85,8 +92,7 @@ TEST(Tally, CountsOnlyTheBasesKeysAsRemoved) {
 TEST(Tally, SaysThatAUniqueMergesCountsAreOnlyALimitIfARangeWasSortedAnew) {
   // The base has a, and the input a and c.
   Finished finished = finish_ranges({{{"a", 2}, {"c", 1}}}, {}, 1);
-  *finished.files.attempts[0].metadata.mutable_input()->mutable_totals() =
-      to_message(totals_of({{"a", 1}, {"c", 1}}));
+  *edit(finished, 0).mutable_input()->mutable_totals() = to_message(totals_of({{"a", 1}, {"c", 1}}));
   const pb::Report report = tally(finished.files, finished.winners, {}, {totals_of({{"a", 1}}), true}).report;
   EXPECT_EQ(report.added_keys(), report.removed_keys() + 1);
   EXPECT_TRUE(report.changed_at_most() || report.added_keys() == 1);
@@ -96,7 +102,7 @@ TEST(Tally, SaysThatASubmitsCountsAreOnlyALimit) {
   Finished finished = finish_ranges({{{"a", 1}, {"c", 1}}}, {}, 0);
   const TallyBase base{totals_of({{"a", 1}})};
   EXPECT_TRUE(tally(finished.files, finished.winners, {}, base).report.changed_at_most());
-  finished.files.attempts[0].metadata.mutable_parent();
+  edit(finished, 0).mutable_parent();
   EXPECT_FALSE(tally(finished.files, finished.winners, {}, base).report.changed_at_most());
 }
 

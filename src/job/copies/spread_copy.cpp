@@ -39,7 +39,7 @@ bool is_worth_protecting(KeptVersion& version, size_t item, const Assessment& st
   if (state.safety != Safety::kExposed || kind != pb::KIND_SEGMENT || job != version.job() ||
       !world.keeps(state.node))
     return false;
-  const auto& stretches = version.own_files().attempts.at(id).metadata.source_set().stretches();
+  const auto& stretches = version.own_files().attempts.at(id).metadata().source_set().stretches();
   size_t sources = 0;
   for (int length = 1; length < stretches.size(); length += 2) sources += stretches[length];
   return 2 * state.needed.size() < sources;

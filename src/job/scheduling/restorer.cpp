@@ -89,7 +89,7 @@ bool Restorer::review(uint32_t number) {
   }
   const JobFiles::Attempt& made = job_.files.attempts.at(range.winner);
   range.is_unchanged =
-      made.metadata.change().none() && machines_keeping(job_.world, base_holders(range)) == 2;
+      made.metadata().change().none() && machines_keeping(job_.world, base_holders(range)) == 2;
   if (range.is_unchanged) return are_checked(base_holders(range), range.base);
   if (best.safety == Safety::kMirrored) {
     return range.base.job() == 0 ||

@@ -63,7 +63,7 @@ Assessment SafetyJudge::assess(uint64_t attempt_id) {
   if (whole.safety == Safety::kMirrored) return whole;
   const NodeId holder = whole.node;
 
-  const SourceSurvey& source_set = survey(attempt.metadata.source_set());
+  const SourceSurvey& source_set = survey(attempt.metadata().source_set());
   if (holder == kNoNode) {
     for (const JobFiles::RecoveryFile& recovery : attempt.recovery_files) {
       if (world_.up(recovery.node) && uncovered_at(attempt, recovery.node, source_set.away).empty()) {

@@ -158,7 +158,7 @@ void Scheduler::review(uint32_t number) {
   uint64_t best = 0;
   Assessment state;
   for (const uint64_t attempt : job_.files.attempts_of_range[number]) {
-    job_.budget.prove(job_.files.attempts.at(attempt).metadata);
+    job_.budget.prove(job_.files.attempts.at(attempt).metadata());
     range.moved = everything();
     Assessment assessed = is_unchanged(number, attempt) || has_leaving_partner(number, attempt)
                               ? Assessment{Safety::kMirrored}
@@ -227,7 +227,7 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
   }
   if (mirror_first_ || !job_.world.keeps(state.node) || ranges_[number].protects_by_copy) {
     // A delta waits until its base has a second holder, unless that one keeps failing.
-    const bool is_delta = job_.files.attempts.at(attempt).metadata.has_parent();
+    const bool is_delta = job_.files.attempts.at(attempt).metadata().has_parent();
     const NodeId target = is_delta && ranges_[number].failures < 10 ? delta_target(number, state.node)
                                                                     : job_.picker.mirror_target(state.node);
     if (target == kNoNode && is_delta) fail_if_base_has_no_room();

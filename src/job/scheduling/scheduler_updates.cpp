@@ -91,7 +91,7 @@ bool Scheduler::has_leaving_partner(uint32_t number, uint64_t attempt) const {
 // Then the base's own copies make the range safe, and the empty delta needs none.
 bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
   const std::optional<Base::Overlap>& base = ranges_[number].base;
-  return job_.files.attempts.at(attempt).metadata.change().none() && base && job_.base &&
+  return job_.files.attempts.at(attempt).metadata().change().none() && base && job_.base &&
          job_.base->may_share(base->range, job_.world);
 }
 
@@ -102,7 +102,7 @@ void Scheduler::check_base(uint32_t number) {
   const Range& range = ranges_[number];
   unchecked_.erase(number);
   if (!job_.base || (range.is_gap ? job_.asks_for_doubts() : !range.base)) return;
-  const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata.has_parent();
+  const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata().has_parent();
   if (!range.updates && !is_delta && !range.is_gap) return;
   const auto require = [&](NodeId node, uint32_t at, const auto& name) {
     const bool counts = job_.world.keeps(node) || job_.base->is_leaving_holder(node, at, job_.world);

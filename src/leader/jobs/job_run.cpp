@@ -212,7 +212,7 @@ void JobRun::commit(const auto& scheduler) {
   const Totals kept = to_totals(result.report.kept());
   if (record_.is_append() && record_.base_job() != 0) {
     check_append(job_.tables.version(record_.base_job()).subject().manifest,
-                 to_totals(job_.files.attempts.at(winners.front()).metadata.input().totals()), kept,
+                 to_totals(job_.files.attempts.at(winners.front()).metadata().input().totals()), kept,
                  record_.spec().layout().unique());
   }
   report_.clear_input();
@@ -232,7 +232,7 @@ void JobRun::commit(const auto& scheduler) {
     note_base(job_.base->version.record);
     if (record_.spec().merge())
       note_merged_bytes(record_, job_.base->version.record,
-                        job_.files.attempts.at(winners.front()).metadata.input().totals().bytes());
+                        job_.files.attempts.at(winners.front()).metadata().input().totals().bytes());
     if (!machine_.restorer()) {
       report_.set_files_unused(file_list_.why_unused());
       report_.set_hashes_unused(why_not_sifted(job_, machine_.sources()));
@@ -241,7 +241,7 @@ void JobRun::commit(const auto& scheduler) {
     if (record_.base_job() == 0) report_.set_base_unused(why_no_base());
     record_.clear_base_job();
   }
-  auto files = file_list_.finish(job_.files.attempts.at(winners.front()).metadata.input());
+  auto files = file_list_.finish(job_.files.attempts.at(winners.front()).metadata().input());
   heir_.bequeath(files ? &*files : nullptr);
   if (files) {
     if (!files->removals_digest().empty()) *files->mutable_matches() = matches.sum();
@@ -287,6 +287,7 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   name_unknown(provisional, context_.host.self);
   change.put_job(ended).put_report(record_.id(), provisional);
   context_.records.write(change, job_.charge());
+  verdict_stored_ms_ = context_.host.unix_ms() - record_.ended_unix_ms();
   context_.host.log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
   // Its runs are no copy, so they can go with the last count, and one report has the bytes of both.
   if (state == pb::JOB_COMMITTED && uses_base()) job_.tables.remove_garbage(record_.id(), closing_charge());
@@ -321,9 +322,10 @@ void JobRun::name_crashed() {
 void JobRun::count_finally(int64_t now_ms) {
   if (now_ms < next_count_ms_ || (counted_ && doubts_an_absence())) return;
   next_count_ms_ = INT64_MAX;
+  ++final_counts_;
   const Charge closing = closing_charge();
   collect_counts(context_, record_, closing, true,
-                 [this, closing](const Round& round) {
+                 [this](const Round& round) {
                    const uint64_t before_bytes = exchanged_bytes(report_);
                    merge_counts(report_, round);
                    counted_ = true;
@@ -342,10 +344,23 @@ void JobRun::count_finally(int64_t now_ms) {
                    }
                    name_crashed();
                    name_unknown(context_, report_, round, record_);
-                   store_report(context_, report_, closing);
-                   phase_ = Phase::kOver;
+                   finish_report();
                  },
                  {absent_.begin(), absent_.end()});
+}
+
+// The job's client has waited for this since the verdict.
+void JobRun::finish_report() {
+  constexpr int64_t kNotableMs = 250;
+  const auto passed_ms = [&] { return context_.host.unix_ms() - record_.ended_unix_ms(); };
+  const int64_t counted_ms = passed_ms();
+  store_report(context_, report_, closing_charge());
+  phase_ = Phase::kOver;
+  if (record_.is_append() || passed_ms() < kNotableMs) return;
+  context_.host.log("job_reported",
+                    "{}: after its verdict, that was stored at {} ms, {} counts had ended at {}, and the "
+                    "report was stored at {}",
+                    job_name(record_.id()), verdict_stored_ms_, final_counts_, counted_ms, passed_ms());
 }
 
 void JobRun::describe_progress(pb::JobView& view) const {

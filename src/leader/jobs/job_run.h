@@ -49,6 +49,7 @@ class JobRun {
   void name_crashed();
   Charge closing_charge() const { return {record_.id(), Counter::kSort, true}; }
   void count_finally(int64_t now_ms);
+  void finish_report();
   void check_guards(std::optional<uint64_t> keys);
   void note_inputs();
   std::string why_no_base() const;
@@ -73,6 +74,8 @@ class JobRun {
   int64_t begun_ms_ = INT64_MIN;       // if no earlier leader can have begun it
   int64_t next_count_ms_ = INT64_MAX;  // after the verdict
   int64_t last_count_ms_ = 0;
+  int64_t verdict_stored_ms_ = 0;
+  unsigned final_counts_ = 0;
   bool counted_ = false;
   int recounts_left_ = 4;    // for nodes that are up, but whose answers were lost
   std::set<NodeId> absent_;  // at the verdict, and those that had crashed before

@@ -92,8 +92,8 @@ std::optional<uint64_t> Inventories::digest_due(const pb::FileName& name) {
   if (job == index_.jobs().end() || (name.kind() != pb::KIND_SEGMENT && name.kind() != pb::KIND_RECOVERY))
     return std::nullopt;
   const auto attempt = job->second.attempts.find(name.id());
-  if (attempt == job->second.attempts.end() || !attempt->second.metadata.has_kept()) return std::nullopt;
-  return attempt->second.metadata.kept().digest();
+  if (attempt == job->second.attempts.end() || !attempt->second.metadata().has_kept()) return std::nullopt;
+  return attempt->second.metadata().kept().digest();
 }
 
 // Tells the node if it does not, or if a file without a name holds keys that have one.

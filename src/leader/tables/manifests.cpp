@@ -27,6 +27,14 @@ std::shared_ptr<const Value> share(std::map<uint64_t, std::weak_ptr<const Value>
   return value;
 }
 
+// Parsed lines have three allocations each, with room to grow. A copy in an arena takes a quarter less.
+std::shared_ptr<const pb::Manifest> compacted(const pb::Manifest& layer) {
+  const auto arena = std::make_shared<google::protobuf::Arena>();
+  auto* const copy = google::protobuf::Arena::CreateMessage<pb::Manifest>(arena.get());
+  *copy = layer;
+  return {arena, copy};
+}
+
 std::string splitters_of(const Records& records, uint64_t job, const pb::Manifest& layer) {
   return layer.has_splitters() ? layer.splitters()
                                : found_or_gone(records.get<pb::Plan>("plan", job)).splitters();
@@ -65,14 +73,14 @@ std::optional<pb::Manifest> find_layer(const Records& records, uint64_t job) {
 StoredVersion load_version(const Records& records, uint64_t job, SharedLayers* shared) {
   SharedLayers none;
   if (shared == nullptr) shared = &none;
-  auto own = std::make_shared<const pb::Manifest>(found_or_gone(records.get<pb::Manifest>("manifest", job)));
+  auto own = compacted(found_or_gone(records.get<pb::Manifest>("manifest", job)));
   std::shared_ptr<const Manifest> below;
   for (const uint64_t writer : own->layers()) {
     below = share(shared->stacks, writer, [&] {
-      auto layer = std::make_shared<pb::Manifest>(found_or_gone(find_layer(records, writer)));
-      for (pb::Manifest::Range& line : *layer->mutable_ranges())
+      pb::Manifest layer = found_or_gone(find_layer(records, writer));
+      for (pb::Manifest::Range& line : *layer.mutable_ranges())
         line.set_job(line.job() != 0 ? line.job() : writer);
-      return std::make_shared<const Manifest>(below, Manifest::Layer{writer, std::move(layer)});
+      return std::make_shared<const Manifest>(below, Manifest::Layer{writer, compacted(layer)});
     });
   }
   Manifest manifest(std::move(below), {job, std::move(own)});

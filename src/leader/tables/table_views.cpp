@@ -207,7 +207,7 @@ pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, 
     fail(Fault::kMissing, "that range has no spread copy");
 
   pb::SpreadView view;
-  Ids sources = to_ids(found->second.metadata.source_set());
+  Ids sources = to_ids(found->second.metadata().source_set());
   for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
     const auto is_beside = [&](NodeId holder) {
       return context.world.machine(holder) == context.world.machine(recovery.node);
