@@ -18,7 +18,7 @@ it from each *source*, which is the sorted input on some *origin* node. The boun
 Let b be a key's distinguishing prefix within its slice, l its LCP with the key before it, and d its true distinguishing
 prefix, which is at least b. An origin first sends b bytes and a few more. If that head equals another head or is a prefix
 of one, it is *tied*, which proves that d is longer, and the owner asks for more. Packing never adds more than a few bytes to a
-packet, so count raw bytes, and 0.9% more for the call that each 16 KiB needs.
+packet, so count raw bytes, and 1.5% more for calls: on a thin link, heads come in pieces of at most 12 KiB, and a packet has at least 16. Whole keys may come in pieces of 8 KiB, and are charged for those.
 
 | Step | Least that is sent | Costs | Proves | The slice earns |
 |---|---|---|---|---|

@@ -17,6 +17,10 @@ namespace prefixsort {
 // The least that a tied head grows by.
 constexpr uint64_t least_growth_bytes(uint64_t head_bytes) { return 2 + (head_bytes / 4); }
 
+// Heads that must be sent are not held to what their slice has earned, so their calls must fit the little
+// that the shortest of them leave over.
+constexpr size_t kLeastHeadsPieceBytes = 12 << 10;
+
 constexpr uint64_t kHandshakeBytes = 500;
 constexpr uint64_t kFileNameBytes = 26;  // in a list
 // What the handshakes may cost that a node makes ahead of the plan, if its sort has proven these prefixes. A

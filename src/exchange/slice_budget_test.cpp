@@ -10,10 +10,19 @@ using Random = std::mt19937_64;
 // 65,536 of them, and what the planner leaves of the smallest cluster's allowance pays for those.
 constexpr uint64_t kShortPrefixDebtBytes = 2;
 
+// The calls for a packet's pieces, and TLS records, at their worst. Only a reply's last packet is shorter.
+constexpr double kPacketOverhead = [] {
+  double worst = 0;
+  for (uint64_t bytes = 16 << 10; bytes <= kMaxPacketBytes; bytes += 512) {
+    const uint64_t extra_bytes = (call_cost_bytes(0) * (1 + (bytes / kLeastHeadsPieceBytes))) + (bytes / 512);
+    worst = std::max(worst, 1 + (static_cast<double>(extra_bytes) / static_cast<double>(bytes)));
+  }
+  return worst;
+}();
+
 // What one key costs beyond twice its distinguishing prefix, less the planner's eighth, when the budget has
 // nothing to spare. Whatever the budget had, other keys may have spent, so it is charged as well.
 double worst_debt_bytes(size_t proven, size_t lcp, size_t sent_ahead) {
-  constexpr double kPacketOverhead = 1.015;  // a call for each 8 KiB, and TLS records
   constexpr uint64_t kOverdrawn = UINT32_MAX;
   const std::string key(1 << 14, 'k');
   const double kept_share = lcp >= 2 ? 15.0 / 8 : 2;

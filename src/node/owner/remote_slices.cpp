@@ -139,9 +139,12 @@ bool RemoteSlices::pay(uint64_t source, const Puller::Way& way, pb::SliceCall& c
         turn.request.asks().size() + opening.bounds().ByteSizeLong() +
         (opening.has_segments() ? kMaxVarintBytes + opening.segments().ByteSizeLong() : 0) +
         (kMaxVarintBytes * closes);
-    turn.need.most_reply_bytes = slices_.at(source).fragile              ? kPieceBytes
-                                 : way.most_bytes < longest_reply_bytes_ ? way.most_bytes
-                                                                         : 0;
+    const Slice& slice = slices_.at(source);
+    const size_t most_bytes =
+        std::max(way.most_bytes, turn.copies || slice.whole ? 0 : kLeastHeadsPieceBytes);
+    turn.need.most_reply_bytes = slice.fragile                       ? kPieceBytes
+                                 : most_bytes < longest_reply_bytes_ ? most_bytes
+                                                                     : 0;
     turn.need.likely_reply_bytes = turn.left_bytes > 0 ? turn.left_bytes : 4 * way.expected_bytes;
     turn.need.relayed = way.relayed;
     const std::optional<AttemptBudget::Ticket> ticket = budget_.draw(turn.need);
@@ -217,7 +220,7 @@ void RemoteSlices::open_anew(uint64_t source) {
   Slice& slice = slices_.at(source);
   slice.session = node_.sessions++;
   slice.turns = 1;
-  slice.open = false;
+  slice.open = slice.whole = false;
   slice.reopened = true;
   Turn& turn = turns_.at(source);
   turn = {.need = {.repeat = true, .replaces = slice.replaces}};
@@ -259,6 +262,7 @@ bool RemoteSlices::take_piece(uint64_t source, pb::SliceReply& piece) {
   Slice& slice = slices_.at(source);
   Turn& turn = turns_.at(source);
   slice.open = piece.kept();
+  slice.whole = piece.whole();
   turn.failures = 0;
   // An origin keeps no slice that fits one reply, so that one may have been sent in another form.
   const bool anew = turn.need.repeat && turn.request.turn() == 0 && !piece.again();

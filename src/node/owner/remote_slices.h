@@ -64,6 +64,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
     uint32_t turns = 0;
     uint32_t rounds = 0;
     bool open = false;  // its origin may have a session
+    bool whole = false;
     bool finished = false;
     bool reopened = false;  // so its budget may have been spent before
     bool replaces = false;  // see AttemptBudget::Need
