@@ -67,10 +67,10 @@ The plateau is from 3 s after the plan to 8 s before the commit. The plan came a
 
 | Setting | From the plan to the commit, s | Plateau, Mbit/s | Core: the process; idle | Segments sent again, of about 28 million |
 |---|---|---|---|---|
-| `STAY=0` | 45.0 | 81.6 | 55%; 19% | 48,000 |
-| None | 44.6 | 81.7 | 56%; 17% | 47,000 |
-| `QMS=120`, a longer queue | 45.2 | 84.0 | 55%; 17% | 83,000 |
-| `PIECE=64`, smaller calls | **43.6** | **85.8** | 61%; 8% | 51,000 |
-| `PIECE=32` | 48.7 | 77.9 | 58%; 7% | 6,000 |
+| Quick origins are not asked again | 45.0 | 81.6 | 55%; 19% | 48,000 |
+| The defaults: pieces of up to 128 KB, and a window of 80 ms | 44.6 | 81.7 | 56%; 17% | 47,000 |
+| A window of 120 ms | 45.2 | 84.0 | 55%; 17% | 83,000 |
+| Pieces of 64 KB | **43.6** | **85.8** | 61%; 8% | 51,000 |
+| Pieces of 32 KB | 48.7 | 77.9 | 58%; 7% | 6,000 |
 
-Smaller calls fill the links a little better, until they have used up the core.
+Smaller calls fill the links a little better, until they have used up the core. [gathering-slices.md](gathering-slices.md#why-links-were-not-full) has what was chosen.

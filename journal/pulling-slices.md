@@ -70,7 +70,7 @@ The default is 80 ms or 16 replies, because the larger window bought its 1.5% wi
 ## Not built
 
 - **Origins that remember nothing.** A slice that fits one reply leaves no session, and on URLs among many nodes most do. Heads, ties and tails still keep one.
-- **Keeping the other origins' slices** when one source is replaced. The range starts again.
+- **Keeping the other origins' slices** when one source is replaced. The range starts again. [That came later.](gathering-slices.md)
 - **One window.** There are two, one for each direction. The sender's is what keeps heartbeats moving while a node serves many owners and mirrors.
 
 ## The rules of the exchange
@@ -81,7 +81,7 @@ Every range needs every origin, and among 800 some are always slow. The exchange
 |---|---|
 | Owners pull in small pieces, and one window limits what a node has asked for | A full queue loses packets, and delays what that node sends too |
 | A late origin is asked for no further slice until it has answered | More work would make it later |
-| A range that waits for a few origins stays packed, and its owner starts another | A paused origin then delays only its own slices |
+| Slices stay packed until all have come, and the owner [goes on to later ranges](gathering-slices.md) | A paused origin then delays only its own slices |
 | Small requests to one origin share a call | On a virtual machine a call costs over a millisecond of CPU, whatever its size |
 | A pair of nodes keeps its connections until TCP gives them up | Testing a path with new connections overloads the slow node |
 | If a peer is silent while a third node hears it, calls go through that node. The direct call stays open, unless it is for tails or the bound has plenty to spare | A short cut then discards nothing |
