@@ -165,7 +165,8 @@ void JobMachine::replace_slow_origins() {
   size_t splits = 0;
   for (const NodeId node : nodes_behind()) {
     const NodeView& view = job_.world.nodes[node];
-    if (view.speed == 1 || sourcing_.retired().contains(node) ||
+    // A few lost packets can stall a sound node for a second or two.
+    if (8 * view.lost_ms < 5 * silence_limit_ms(job_.nodes()) || sourcing_.retired().contains(node) ||
         2 * (sourcing_.retired().size() + slow.size() + 1) > job_.nodes())
       continue;
     const double left_bytes =

@@ -37,6 +37,7 @@ struct NodeView {
   double speed = 1;         // 1 for a usual machine, and 0.1 for one that is ten times slower
   double bytes_per_ms = 0;  // that it has lately sent for jobs
   bool is_behind = false;   // many owners are waiting for its slices
+  int64_t lost_ms = 0;      // what its slowness has cost them since they began to
   bool overdue = false;     // it has missed some heartbeats
   bool erratic = false;     // it has done so lately, and was heard again
   uint32_t oldest_check_age_s = 0;
@@ -85,6 +86,7 @@ struct Outcome {
   std::optional<Error> error;
   NodeId culprit = kNoNode;              // if not the node that ran the task
   std::optional<pb::Spending> spending;  // of an attempt, if its owner has told
+  uint64_t free_bytes = 0;               // on the disk of that owner
   pb::AuditReply audit;
 };
 

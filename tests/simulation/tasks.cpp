@@ -430,6 +430,7 @@ void SimulatedNodes::end(const Shared& task, std::optional<Fault> fault, NodeId 
   spending.set_certain_bytes(task->sort_bytes);
   spending.set_copy_bytes(task->pulling == nullptr ? 2 * task->sort_bytes : 0);
   outcome.set_error(error);
+  outcome.set_free_megabytes(UINT32_MAX);
   if (fault) outcome.set_fault(static_cast<uint32_t>(*fault));
   if (origin != kNoNode) outcome.set_culprit(origin);
   task->respond({.body = jobs_.at(task->job).outcomes[task->id] = outcome.SerializeAsString()});

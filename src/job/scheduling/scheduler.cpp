@@ -42,6 +42,7 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     for (Range& range : ranges_) range.by_heads = plan.by_heads();
     base_keys_ = job.base->version.totals().keys;
   }
+  if (!mirror_first_ && job.record.spec().mirror() != pb::MIRROR_NEVER) early_mirror_.emplace(job);
   job.budget.set_plan(plan);
   order_ranges();
 }
@@ -133,6 +134,8 @@ void Scheduler::advance(const SourceSet* source_set) {
   if (job_.awaits_removals() || !may_start) return start_checks();
   if (is_final(*source_set) || may_begin_without_all()) hand_out(*source_set);
   hand_out_updates(*source_set);
+  if (early_mirror_ && !all_safe() && rebuildable_.empty() && std::ranges::all_of(work_, &Work::is_attempt))
+    early_mirror_->advance([&](NodeId node) { return slots_taken(node) > 0; });
   start_checks();
   if (!has_pending() && is_final(*source_set) && job_.now_ms() >= next_race_ms_) race(*source_set);
 }
@@ -509,6 +512,8 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
   }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
+    if (early_mirror_ && work.is_attempt)
+      early_mirror_->note_segment(work.node, work.attempt, work.weight, outcome.free_bytes);
   } else if (work.is_attempt && outcome.error->fault() == Fault::kStale &&
              epoch_of(work.attempt) != job_.epoch) {
     job_.disturbed = true;  // its plan went with the last leader, which is no fault of the node or the range

@@ -7,6 +7,7 @@
 
 #include "job/copies/copy_checks.h"
 #include "job/scheduling/coverage.h"
+#include "job/scheduling/early_mirror.h"
 #include "job/scheduling/owner_pace.h"
 #include "job/scheduling/safety.h"
 
@@ -161,6 +162,7 @@ class Scheduler {
   int64_t next_news_ms_ = 0;
   OwnerPace pace_{job_};
   bool mirror_first_;
+  std::optional<EarlyMirror> early_mirror_;
   std::vector<Range> ranges_;
   bool unpaid_ = false;                 // a pending range has had to wait for the budget in this turn
   std::vector<uint32_t> queue_;         // ranges, largest first

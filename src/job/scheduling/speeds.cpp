@@ -96,6 +96,9 @@ void Speeds::judge_node(NodeId node, bool is_behind, int64_t passed_ms) {
                      usual_bytes_per_ms_ < kLeastTellingBytesPerMs ? 0 : std::min(share, last_share));
   gauge.estimate = std::clamp(gauge.estimate, 1.0 / 32, 1.0);
   view.speed = gauge.estimate < kLeastUsualSpeed ? gauge.estimate : 1;
+  const int64_t periods = gauge.periods_behind == kPeriodsToBeBehind ? kPeriodsToBeBehind : 1;
+  const auto lost_ms = std::llround((1 - view.speed) * static_cast<double>(periods * passed_ms));
+  view.lost_ms = view.is_behind && view.speed < 1 ? view.lost_ms + lost_ms : 0;
 }
 
 }  // namespace prefixsort

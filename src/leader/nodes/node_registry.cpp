@@ -305,6 +305,7 @@ void NodeRegistry::take_outcome(NodeId owner, const pb::RangeOutcome& range, Out
   const auto fault = static_cast<Fault>(range.fault());
   if (!range.error().empty()) outcome.error.emplace(fault, range.error());
   if (range.has_spending()) outcome.spending = range.spending();
+  outcome.free_bytes = uint64_t{range.free_megabytes()} << 20;
   // An attempt that was called off, such as the loser of a race, has stored nothing that the job needs.
   if (!range.error().empty() && fault == Fault::kCancelled && range.has_spending()) changed.clear();
   // An update that changes nothing sends its target no file.

@@ -110,6 +110,9 @@ void merge_range(NodeContext& node, RangeAttempt& attempt) {
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
   node.store.publish(segment.path(), name, {.reads_back = true});
   *outcome.add_receipts() = node.receipt(name);
+  std::error_code unknown;
+  const uint64_t free_bytes = std::filesystem::space(node.store.scratch(), unknown).available;
+  if (!unknown) outcome.set_free_megabytes(static_cast<uint32_t>(free_bytes >> 20));
 }
 
 void dial_origins(NodeContext& node, const pb::FileName& source, const Task& task) try {
