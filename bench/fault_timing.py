@@ -32,6 +32,7 @@ from .rig.workload import Workload, deal_shards
 Figures = dict[str, Any]
 LIMIT_S = 1800
 MIRROR_MODES = ("never", "after-commit", "before-commit")
+RACKS = {"lose-rack": 4, "in-order-sites": 2}
 REPORTED = ("ranges", "ranges_kept", "races", "parts", "crash_free", "bytes", "repeated_bytes")
 
 
@@ -393,6 +394,13 @@ def _lose_rack(case: Case) -> None:
     _finish_beside_limit(case, len(racks) - racks.count(lost))
 
 
+def _in_order(case: Case) -> None:
+    """For input that is mostly in order across the nodes. With `sites`, two racks share a thin link."""
+    _no_fault_on_own_files(case)
+    if case.until_mirrored:
+        case.wait_for_mirror()
+
+
 def _cannot_be_dialled(case: Case) -> None:
     address = case.product.ask("cluster", "status", "--json")["nodes"][case.pick(leader=False)]["address"]
     _one_fault(partial(_drop_arrivals, f"tcp dport {address.rpartition(':')[2]}"), False, case)
@@ -514,6 +522,8 @@ CASES: dict[str, Callable[[Case], None]] = {
     "slow-core-and-links": partial(_slow_core, False, 2),
     "early-restart": _early_restart,
     "lose-rack": _lose_rack,
+    "in-order": _in_order,
+    "in-order-sites": _in_order,
     "cold-paths": _cold_paths,
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
@@ -534,9 +544,10 @@ def _measure(options: argparse.Namespace, workload: Workload, name: str) -> Figu
         work = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="psfault-", dir=options.disk)))
         if options.logs:
             stack.callback(_keep_logs, work, options.logs / f"{name}-{work.name}")
-        testbed = stack.enter_context(build_testbed(cores, Links(options.mbit, 0, 0, "cubic"), work))
+        links = Links(options.mbit, options.mbit / 2 if name.endswith("-sites") else 0, 0, "cubic")
+        testbed = stack.enter_context(build_testbed(cores, links, work))
         product = Product(name, options.binary, choices, testbed, workload, work)
-        stack.enter_context(start_product(product, racks=4 if "rack" in name else 0))
+        stack.enter_context(start_product(product, RACKS.get(name, 0)))
         case = Case(product, testbed, stack, options.moment, figures, options.mirrored)
         reset_payload_counts(testbed)
         with testbed.capped():

@@ -126,7 +126,8 @@ def start_product(product: Product, racks: int = 0) -> Iterator[Product]:
             hosts = work / "hosts"
             with hosts.open("w") as lines:
                 for index, node in enumerate(product.testbed.nodes):
-                    print(node.address, f"rack=r{index % racks}" if racks else "", file=lines)
+                    rack = index * racks // len(product.testbed.nodes)
+                    print(node.address, f"rack=r{rack}" if racks else "", file=lines)
             run(product.command("cluster", "init", "--hosts", hosts, "--data-dir", work / "data", *shared))
             product.start_nodes(stack)
         else:

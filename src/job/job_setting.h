@@ -51,9 +51,11 @@ struct JobSetting {
   std::string early_plan;
   NodePicker picker{world};
   FailedReaders failed_readers{world};
-  uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
-  bool plan_is_early = false;         // some input was unread, and its keys may yet have ranges split
-  std::vector<uint32_t> pieces;       // that each range has just been split into; the scheduler takes them
+  uint64_t plan_epoch = 0;       // of the plan that the nodes can fetch; 0 until there is one
+  bool plan_is_early = false;    // some input was unread, and its keys may yet have ranges split
+  std::vector<uint32_t> pieces;  // that each range has just been split into; the scheduler takes them
+  bool awaits_homes = false;
+  std::vector<NodeId> homes;  // by range, the node that has read most of it, if any; the scheduler takes them
   std::vector<NodeCommand> commands;  // to be sent
   std::map<NodeId, int64_t> sort_ms;  // of each node's first sort
   std::string failure;                // once set, the job has failed

@@ -9,13 +9,10 @@ namespace {
 // Among thousands of ranges, chance gives some of them several times their share of fewer.
 constexpr size_t kLeastSamples = 20;
 
-struct Load {
-  double weight = 0;
-  size_t samples = 0;
-};
+}  // namespace
 
-std::vector<Load> loads_of(const KeyList& splitters, const KeyList& sample) {
-  std::vector<Load> loads(splitters.size() + 1);
+std::vector<RangeLoad> loads_of(const KeyList& splitters, const KeyList& sample) {
+  std::vector<RangeLoad> loads(splitters.size() + 1);
   KeyList::Cursor bound(splitters);
   bool has_bound = bound.next();
   size_t range = 0;
@@ -27,12 +24,10 @@ std::vector<Load> loads_of(const KeyList& splitters, const KeyList& sample) {
   return loads;
 }
 
-}  // namespace
-
 SplitPlan split_heavy_ranges(const pb::Plan& plan, uint64_t sampled_weight, const KeyList& late,
                              double most_means) {
   const KeyList splitters(plan.splitters());
-  const std::vector<Load> loads = loads_of(splitters, late);
+  const std::vector<RangeLoad> loads = loads_of(splitters, late);
   const auto all_weight = static_cast<double>(std::max<uint64_t>(1, sampled_weight + late.total_count()));
   const double most_weight = most_means * all_weight / static_cast<double>(loads.size());
   const double plan_weight = std::reduce(plan.weights().begin(), plan.weights().end(), 0.0);
@@ -43,7 +38,7 @@ SplitPlan split_heavy_ranges(const pb::Plan& plan, uint64_t sampled_weight, cons
   KeyList::Cursor bound(splitters);
   KeyList::Cursor keys(late);
   for (size_t range = 0; range < loads.size(); ++range) {
-    const Load& load = loads[range];
+    const RangeLoad& load = loads[range];
     const double wanted = load.samples < kLeastSamples ? 1 : std::ceil(load.weight / most_weight);
     std::vector<double> weights(1);
     double passed_weight = 0;

@@ -7,6 +7,13 @@
 
 namespace prefixsort {
 
+// What a sample has of one range.
+struct RangeLoad {
+  double weight = 0;
+  size_t samples = 0;
+};
+std::vector<RangeLoad> loads_of(const KeyList& splitters, const KeyList& sample);
+
 struct SplitPlan {
   pb::Plan plan;
   std::vector<uint32_t> pieces;  // that each of the earlier plan's ranges has become

@@ -82,6 +82,15 @@ NodeId NodePicker::recovery_target(NodeId from, const Cost& cost) {
   return found == everyone.end() ? kNoNode : *found;
 }
 
+NodeId NodePicker::near_target(NodeId from, const Cost& cost) {
+  std::vector<NodeId> near;
+  for (NodeId node = 0; node < standing_.size(); ++node) {
+    if (!world_.copy_sets.apart(from, node)) near.push_back(node);
+  }
+  const NodeId target = next_of(near, from, false, cost);
+  return target != kNoNode ? target : recovery_target(from, cost);
+}
+
 NodeId NodePicker::mirror_target(NodeId from, const Cost& cost) {
   const NodeId target = next_of(world_.copy_sets.partners(from), from, true, cost);
   return target != kNoNode ? target : recovery_target(from, cost);

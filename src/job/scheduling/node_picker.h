@@ -43,6 +43,8 @@ class NodePicker {
   static double no_cost(NodeId /*node*/) { return 0; }
   // Recovery files go all over the cluster, so that a lost machine's ranges are rebuilt in parallel.
   NodeId recovery_target(NodeId from, const Cost& cost = no_cost);
+  // One that is not apart, if there is any.
+  NodeId near_target(NodeId from, const Cost& cost);
   // Mirrors go to the node's partners.
   NodeId mirror_target(NodeId from, const Cost& cost = no_cost);
 

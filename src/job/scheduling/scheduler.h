@@ -83,6 +83,7 @@ class Scheduler {
     bool protects_by_copy =
         false;  // a disk has refused its recovery file, and a copy needs no room at the owner
     unsigned races = 0;
+    NodeId home = kNoNode;  // has read most of its keys, and has room to own it
     bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
     bool by_heads = false;  // see scheduler_updates.cpp
     std::optional<Base::Overlap> base;
@@ -94,7 +95,6 @@ class Scheduler {
     pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
   };
 
-  void order_ranges();
   void review(uint32_t number);
   void set_safe(Range& range, bool safe);
   void recover(bool has_source_set);
@@ -104,12 +104,18 @@ class Scheduler {
   void settle(const Work& work, const Outcome& outcome);
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
-  NodeId choose_recovery_target(uint32_t number, NodeId owner);
-  void hand_out(const SourceSet& source_set);
-  std::vector<NodeId> owners(unsigned slots) const;
   unsigned update_slots(const SourceSet& source_set) const;
   std::vector<std::pair<double, uint32_t>> last_ranges() const;
   void race(const SourceSet& source_set);
+
+  // See scheduler_owners.cpp.
+  void order_ranges();
+  void take_homes();
+  bool waits_for_home(uint32_t number) const;
+  void hand_out_at_home(const std::vector<NodeId>& nodes, const SourceSet& source_set, unsigned slots);
+  void hand_out(const SourceSet& source_set);
+  std::vector<NodeId> owners(unsigned slots) const;
+  NodeId choose_recovery_target(uint32_t number, NodeId owner);
   bool may_own(NodeId node) const;
   bool holds_up_others(NodeId node) const;
   bool is_in_time(NodeId node, uint64_t weight) const;
@@ -164,11 +170,12 @@ class Scheduler {
   bool mirror_first_;
   std::optional<EarlyMirror> early_mirror_;
   std::vector<Range> ranges_;
-  bool unpaid_ = false;                 // a pending range has had to wait for the budget in this turn
-  std::vector<uint32_t> queue_;         // ranges, largest first
-  int64_t within_share_ms_ = 0;         // when a range last went to a node that had room for it
-  std::set<uint32_t> pending_;          // places in the queue
-  std::set<uint32_t> pending_updates_;  // likewise
+  bool unpaid_ = false;                         // a pending range has had to wait for the budget in this turn
+  std::vector<uint32_t> queue_;                 // ranges, largest first
+  int64_t within_share_ms_ = 0;                 // when a range last went to a node that had room for it
+  std::set<uint32_t> pending_;                  // places in the queue
+  std::set<uint32_t> pending_updates_;          // likewise
+  std::vector<std::vector<uint32_t>> at_home_;  // by node, its ranges in the order of the queue
   struct Held {
     std::deque<uint32_t> first;  // places of the pending updates that this node is the best holder for
     std::deque<std::pair<uint32_t, NodeId>> second;  // and of those that it can take over from that node
@@ -189,7 +196,8 @@ class Scheduler {
   std::list<Work> work_;                                             // the oldest first
   std::vector<OwnedAttempt> unheard_;                                // attempts whose owners went down
   std::vector<uint64_t> received_;                                   // by node, in weights
-  std::vector<unsigned> load_;                                       // by node
+  std::map<NodeId, uint64_t> from_homes_;  // the weight of such ranges' recovery files
+  std::vector<unsigned> load_;             // by node
   std::tuple<uint64_t, uint64_t, bool, bool> reviewed_versions_;
   uint64_t reviewed_base_version_ = 0;
   int64_t next_base_review_ms_ = 0;

@@ -23,6 +23,8 @@ std::vector<std::pair<double, uint32_t>> Scheduler::last_ranges() const {
     // A racer would wait on the same origin, and add to its load. But a few owners may just have bad links.
     const bool held_up = !quiet && some_are_behind && !job_.world.nodes[work.node].is_behind;
     if (range.winner != 0 || &work != range.work.back() || range.races == kMostRaces || held_up) continue;
+    // A racer would have to fetch its keys from the very node that it races.
+    if (range.home == work.node && waits_for_home(work.range) && !pace_.is_straggler(work.node)) continue;
     // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
     double left_ms = quiet ? static_cast<double>(job_.now_ms() - work.started_ms) / job_.range_slots : 0;
     if (work.is_attempt) left_ms = pace_.busy_for_ms(work.node, weight_ahead[work.node]);

@@ -87,7 +87,7 @@ void Planner::watch_training() {
 
 void Planner::begin(const SourceSet& source_set) {
   if (check_) return check_->begin(source_set);
-  if (draft_) return;
+  if (draft_ || (is_ordered_ && !source_set.is_complete())) return;
   Draft& draft = draft_.emplace(source_set, job_.may_use_base());
   job_.report.set_sorted_ms(job_.age_ms());
   *job_.report.mutable_input() = source_set.input;
@@ -137,9 +137,11 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
   draft.sampling = false;
   if (reply.error) job_.context.host.log("planning_degraded", "{}", reply.error->what());
   const pb::Sample sample = reply.error ? pb::Sample() : parse<pb::Sample>(reply.body);
+  is_ordered_ = sample.skew() >= kLeastOrderedSkew;
   // If the input is in order, the keys of the sources that are missing would all fall into one range.
-  if (sample.sources() < draft.source_set.sources.size() && ++failed_samples_ < kMostTries &&
-      can_sample_again(draft.source_set, shape(), draft.sizing)) {
+  const bool lacks_some = is_ordered_ && !draft.source_set.is_complete();
+  if (lacks_some || (sample.sources() < draft.source_set.sources.size() && ++failed_samples_ < kMostTries &&
+                     can_sample_again(draft.source_set, shape(), draft.sizing))) {
     job_.budget.charge(draft.sizing.sampling.max_bytes() * draft.source_set.sources.size());
     return draft_.reset();
   }
@@ -156,6 +158,7 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
 }
 
 bool Planner::advance() {
+  if (homes_) homes_->begin();
   if (check_ && check_->advance()) {
     check_.reset();
     return true;
@@ -185,6 +188,8 @@ bool Planner::advance() {
     job_.budget.charge(joined_names_bytes(*job_.base, *job_.plan, job_.record.nodes()));
   job_.plan_epoch = first_plan_epoch(job_.epoch);
   job_.context.host.share_plan(job_.record.id(), job_.plan_epoch, shared.SerializeAsString());
+  if (is_ordered_ && job_.follows_sources() && draft.source_set.is_complete())
+    homes_.emplace(job_, draft.source_set, *job_.plan);
   if (!draft.source_set.is_complete())
     check_.emplace(job_, draft.sizing.sampling, draft.sample.total_count(), draft.source_set.missing,
                    std::move(shared));

@@ -5,6 +5,7 @@
 #include "leader/planning/base_probe.h"
 #include "leader/planning/base_proof.h"
 #include "leader/planning/few_keys.h"
+#include "leader/planning/home_survey.h"
 #include "leader/planning/plan_check.h"
 
 namespace prefixsort {
@@ -64,6 +65,8 @@ class Planner {
   std::optional<Draft> draft_;
   std::optional<Training> training_;
   std::optional<PlanCheck> check_;
+  std::optional<HomeSurvey> homes_;
+  bool is_ordered_ = false;  // so a plan needs all of the input
   unsigned failed_samples_ = 0;
   unsigned failed_trainings_ = 0;
 };
