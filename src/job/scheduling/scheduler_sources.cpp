@@ -70,7 +70,7 @@ void Scheduler::tell_owners(const SourceSet& source_set) {
   }
   has_news_ = !is_paid;
   if (news.empty()) return;
-  next_news_ms_ = job_.now_ms() + heartbeat_ms(load_.size());
+  next_news_ms_ = job_.now_ms() + (4 * survey_ms(load_.size()));
   for (const Work& work : work_) {
     if (work.follows && coverage_.has_few(work.range) && news.contains(work.node))
       (*news[work.node].mutable_few())[work.range] = coverage_.sources_to_ask(work.range);

@@ -75,7 +75,10 @@ std::vector<NodeId> Speeds::judge(int64_t now_ms) {
   for (const NodeId node : heard) {
     const double deviations = world_.nodes[node].is_behind ? 1 : 2.5;
     const double least_votes = std::max(3.0, chance_votes + (deviations * std::sqrt(chance_votes)));
-    judge_node(node, 2 * votes >= count && gauges_[node].votes >= least_votes, passed_ms);
+    // Owners that fetch far ahead wait for any that is a little slower, and lose nothing by it.
+    const bool stands_out = 8 * gauges_[node].votes >= votes ||
+                            world_.nodes[node].bytes_per_ms < kLeastUsualSpeed * usual_bytes_per_ms_;
+    judge_node(node, 2 * votes >= count && gauges_[node].votes >= least_votes && stands_out, passed_ms);
   }
   for (Gauge& gauge : gauges_) gauge.votes /= 3;
   std::erase_if(heard, [&](NodeId node) { return gauges_[node].periods_behind != kPeriodsToBeBehind; });

@@ -11,6 +11,16 @@
 namespace prefixsort {
 namespace {
 
+void publish_segment(NodeContext& node, const Draft& segment, const pb::FileName& name,
+                     pb::RangeOutcome& outcome) {
+  node.accounts.save(name.job());  // so the counts of finished work outlive any crash
+  node.store.publish(segment.path(), name, {.reads_back = true});
+  *outcome.add_receipts() = node.receipt(name);
+  std::error_code unknown;
+  const uint64_t free_bytes = std::filesystem::space(node.store.scratch(), unknown).available;
+  if (!unknown) outcome.set_free_megabytes(static_cast<uint32_t>(free_bytes >> 20));
+}
+
 Ids sources_on_this_machine(const NodeContext& node, const Ids& source_set) {
   const auto cluster = node.cluster.get();
   Ids found;
@@ -106,13 +116,7 @@ void merge_range(NodeContext& node, RangeAttempt& attempt) {
     log("recovery_file_not_sent", "{}", error.what());
   }
   task.check();
-  node.accounts.save(job);  // so the counts of finished work outlive any crash
-  const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
-  node.store.publish(segment.path(), name, {.reads_back = true});
-  *outcome.add_receipts() = node.receipt(name);
-  std::error_code unknown;
-  const uint64_t free_bytes = std::filesystem::space(node.store.scratch(), unknown).available;
-  if (!unknown) outcome.set_free_megabytes(static_cast<uint32_t>(free_bytes >> 20));
+  publish_segment(node, segment, file_name(job, pb::KIND_SEGMENT, command.attempt()), outcome);
 }
 
 void dial_origins(NodeContext& node, const pb::FileName& source, const Task& task) try {
