@@ -45,13 +45,14 @@ class Bench {
     for (NodeId node = 0; node < client_; ++node) start_catalog(node);
     for (NodeId node = 0; node < client_; ++node) poll_keepers(node);
     await("an election", [&] { return (term_ = catalogs_[LogNodes::kLeader]->campaign()) != nullptr; });
-    nodes_.start(
-        {term_->epoch(), [this] { return term_->proof()(); }, std::bind_front(&Bench::commit, this)},
-        [this](NodeId node, const auto& done) { fabric_.after(node, 1000, [done] { done(std::nullopt); }); });
+    nodes_.start({term_->epoch(), [this] { return term_->proof()(); }, std::bind_front(&Bench::commit, this)},
+                 [this](NodeId node, const auto& done) {
+                   fabric_.after({node, true}, 1000, [done] { done(std::nullopt); });
+                 });
     fabric_.run_for(2'500'000);  // until the leases of any earlier leader have ended
   }
   ~Bench() {
-    fabric_.run(LogNodes::kLeader, [&] { nodes_.appender->end_term(); });
+    fabric_.run({LogNodes::kLeader}, [&] { nodes_.appender->end_term(); });
     committer_.reset();
     term_.reset();
     fabric_.stop();
@@ -83,7 +84,7 @@ class Bench {
     const int64_t start_us = steady_us();
     end_us_ = start_us + (options_["--seconds"] * 1'000'000);
     writing_ = writers;
-    for (int64_t writer = 0; writer < writers; ++writer) fabric_.run(client_, [&] { write(); });
+    for (int64_t writer = 0; writer < writers; ++writer) fabric_.run({client_}, [&] { write(); });
     while (writing_ > 0) {
       fabric_.run_for(std::clamp<int64_t>(end_us_ - steady_us(), 1000, 1'000'000));
       if (steady_us() < end_us_) check_and_trim();
@@ -117,7 +118,7 @@ class Bench {
 
   void poll_keepers(NodeId node) {
     catalogs_[node]->poll_keepers();
-    fabric_.after(node, 50'000, [=, this] { poll_keepers(node); });
+    fabric_.after({node}, 50'000, [=, this] { poll_keepers(node); });
   }
 
   void commit(RecordMap changes, std::function<void(bool)> done) {
@@ -125,7 +126,7 @@ class Bench {
     committer_->post([this, changes = std::move(changes), done = std::move(done)] {
       options_.at("--etcd-first") != 0 ? void(term_->write(changes, {}))
                                        : term_->write_ahead_of_etcd(changes);
-      fabric_.run(LogNodes::kLeader, [&] { done(true); });
+      fabric_.run({LogNodes::kLeader}, [&] { done(true); });
     });
   }
 
@@ -144,7 +145,7 @@ class Bench {
 
   wal::Sum check_and_trim() {
     wal::Table table;
-    fabric_.run(LogNodes::kLeader, [&] { table = nodes_.appender->tables().at(LogNodes::kTable); });
+    fabric_.run({LogNodes::kLeader}, [&] { table = nodes_.appender->tables().at(LogNodes::kTable); });
     const wal::Sum& sum = table.latest();
     Totals found;
     for (size_t range = 0; range < nodes_.ranges(); ++range)
@@ -153,14 +154,14 @@ class Bench {
     invariant(found.keys == kCopies * (sum.keys() - checked_.keys()) &&
                   found.digest == kCopies * (sum.digest() - checked_.digest()),
               "each holder has each of its lines once");
-    fabric_.run(LogNodes::kLeader, [&] { nodes_.appender->trim(LogNodes::kTable, sum); });
+    fabric_.run({LogNodes::kLeader}, [&] { nodes_.appender->trim(LogNodes::kTable, sum); });
     return checked_ = sum;
   }
 
   Totals read(size_t range, NodeId holder, LogPosition through) {
     std::promise<LogCursor> ready;
     LogFollower& follower = *nodes_.nodes[holder]->follower;
-    fabric_.run(holder, [&] {
+    fabric_.run({holder, true}, [&] {
       follower.await_position(through, [&](const LogFollower::Ready& outcome) {
         invariant(!outcome.error, "no read fails");
         ready.set_value(follower.read(nodes_.span_of(range), checked_.position(), through));

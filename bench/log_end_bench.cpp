@@ -68,7 +68,7 @@ class Bench {
     fabric_.on_disk(id, [=, this, &keeper] {
       const std::scoped_lock lock(keeper.mutex);
       keeper.disk->write({1, 1}, std::exchange(keeper.bytes, keeper.bytes + request.size()), request);
-      fabric_.after(id, 0, [=, &keeper] {
+      fabric_.after({id}, 0, [=, &keeper] {
         if (wal::Head head; head.ParseFromString(request.substr(1)) && head.end() >= keeper.head.end())
           keeper.head = head;
         answer("");
@@ -79,7 +79,7 @@ class Bench {
   void commit(const RecordMap& changes, const std::function<void(bool)>& done) {
     const auto synced = std::make_shared<size_t>(0);
     for (NodeId keeper = 0; keeper < keepers_.size(); ++keeper) {
-      fabric_.call(LogNodes::kLeader, keeper, kCommit + changes.at(kLogHeadKey),
+      fabric_.call({LogNodes::kLeader}, keeper, kCommit + changes.at(kLogHeadKey),
                    [=, this](const auto& reply) {
                      if (!reply || is_quorum(*synced)) return;
                      if (is_quorum(++*synced)) done(true);
@@ -97,12 +97,12 @@ class Bench {
       return end.has_value();
     };
     for (NodeId keeper = 0; keeper < keepers_.size(); ++keeper) {
-      fabric_.call(node, keeper, {kAskKeeper}, [=, this](const std::optional<std::string>& reply) {
+      fabric_.call({node, true}, keeper, {kAskKeeper}, [=, this](const std::optional<std::string>& reply) {
         if (!asking->done) return;
         if (!reply) return std::exchange(asking->done, nullptr)(std::nullopt);
         asking->answers[keeper].epoch = 1;
         asking->answers[keeper].head.ParseFromString(*reply);
-        if (conclude(false) && asking->done) fabric_.after(node, 1000, [=] { conclude(true); });
+        if (conclude(false) && asking->done) fabric_.after({node, true}, 1000, [=] { conclude(true); });
       });
     }
   }
@@ -112,7 +112,7 @@ class Bench {
     const double gap_us = -std::log(static_cast<double>(dice_.between(1, 1 << 30)) / (1 << 30)) * 1e6 /
                           static_cast<double>(rate);
     const int64_t next_us = due_us.value_or(fabric_.now_us()) + static_cast<int64_t>(gap_us);
-    fabric_.after(kNoNode, std::max<int64_t>(0, next_us - fabric_.now_us()), [=, this] {
+    fabric_.after({kNoNode}, std::max<int64_t>(0, next_us - fabric_.now_us()), [=, this] {
       work();
       keep_coming(rate, work, next_us);
     });
@@ -145,7 +145,7 @@ class Bench {
     wal::Span span = nodes_.span_of(range);
     span.set_from(std::string(line));
     span.set_to(std::string(line) + '\0');
-    fabric_.after(holder, 0, [=, this] {
+    fabric_.after({holder, true}, 0, [=, this] {
       LogFollower& follower = *nodes_.nodes[holder]->follower;
       const auto done = [=, this, &follower, start_us = fabric_.now_us()](const LogFollower::Ready& ready) {
         read_waits_.add(fabric_.now_us() - start_us);

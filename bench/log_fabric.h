@@ -16,7 +16,13 @@
 
 namespace prefixsort {
 
-// What the log's benchmarks run their nodes on. All work of one node runs under that node's lock.
+// A node has two locks, so that sorting lines holds up no post.
+struct Actor {
+  NodeId node = kNoNode;
+  bool is_follower = false;
+};
+
+// What the log's benchmarks run their nodes on. Callbacks run under their actor's lock.
 class Fabric {
  public:
   using Answer = std::function<void(std::string)>;
@@ -27,10 +33,12 @@ class Fabric {
   virtual ~Fabric() = default;
 
   virtual int64_t now_us() const = 0;
-  virtual void after(NodeId node, int64_t wait_us, std::function<void()> work) = 0;
-  virtual void call(NodeId from, NodeId to, std::string request, Replied done) = 0;
-  // Without the lock, on a thread for the disk.
+  virtual void after(Actor actor, int64_t wait_us, std::function<void()> work) = 0;
+  virtual void call(Actor from, NodeId to, std::string request, Replied done) = 0;
+  // Without a lock, on a thread for the disk.
   virtual void on_disk(NodeId node, std::function<void()> work) = 0;
+  // Takes its lock, and runs the work here, or if it `is_long` on another thread.
+  virtual void run(Actor actor, std::function<void()> work, bool is_long = false) = 0;
   virtual std::unique_ptr<LogDisk> make_disk(const std::string& name) = 0;
   virtual void run_for(int64_t us) = 0;
   // Of all nodes together, or of one's network thread.
@@ -38,8 +46,8 @@ class Fabric {
   // Afterwards no work runs.
   virtual void stop() {}
 
-  std::function<void(NodeId from, NodeId to, std::string request, Answer)> serve;
-  std::vector<std::atomic<bool>> is_lost;  // it has fallen silent
+  std::function<void(NodeId from, NodeId to, std::string request, Answer)> serve;  // under no lock
+  std::vector<std::atomic<bool>> is_lost;                                          // it has fallen silent
   std::vector<std::atomic<uint64_t>> sent_bytes;
   std::atomic<uint64_t> calls = 0;
 };
@@ -65,26 +73,27 @@ class SocketFabric final : public Fabric {
   void stop() override {
     for (auto& lost : is_lost) lost = true;
     timer_ = {};
-    for (Node& node : nodes_) std::scoped_lock(node.mutex);
+    for (Node& node : nodes_) std::scoped_lock(node.mutexes[0], node.mutexes[1]);
     for (Node& node : nodes_) node.disk.reset();
     for (Node& node : nodes_) node.network.reset();
   }
   Network& network(NodeId node) { return *nodes_[node].network; }
-  void run(NodeId node, const std::function<void()>& work) {
-    const std::scoped_lock lock(nodes_[node].mutex);
-    if (!is_lost[node]) work();
+  void run(Actor actor, std::function<void()> work, bool is_long = false) override {
+    if (is_long) return on_disk(actor.node, [=, this] { run(actor, work); });
+    const std::scoped_lock lock(nodes_[actor.node].mutexes[actor.is_follower ? 1 : 0]);
+    if (!is_lost[actor.node]) work();
   }
 
   int64_t now_us() const override { return steady_us(); }
-  void after(NodeId node, int64_t wait_us, std::function<void()> work) override {
+  void after(Actor actor, int64_t wait_us, std::function<void()> work) override {
     const std::scoped_lock lock(timer_mutex_);
-    const auto added = due_.emplace(now_us() + wait_us, std::pair(node, std::move(work)));
+    const auto added = due_.emplace(now_us() + wait_us, std::pair(actor, std::move(work)));
     if (added == due_.begin()) timer_changed_.notify_one();
   }
-  void call(NodeId from, NodeId to, std::string request, Replied done) override {
+  void call(Actor from, NodeId to, std::string request, Replied done) override {
     ++calls;
-    if (from != to) sent_bytes[from] += request.size();
-    network(from).call(to, std::move(request), {.timeout_ms = kCallLimitMs}, [=, this](Reply reply) {
+    if (from.node != to) sent_bytes[from.node] += request.size();
+    network(from.node).call(to, std::move(request), {.timeout_ms = kCallLimitMs}, [=, this](Reply reply) {
       run(from, [&] { done(reply.error ? std::nullopt : std::optional(std::move(reply.body))); });
     });
   }
@@ -101,7 +110,7 @@ class SocketFabric final : public Fabric {
 
  private:
   struct Node {
-    std::recursive_mutex mutex;
+    std::array<std::recursive_mutex, 2> mutexes;
     std::unique_ptr<Network> network;
     uint16_t port = 0;
     clockid_t cpu_clock{};
@@ -115,11 +124,9 @@ class SocketFabric final : public Fabric {
       return call->answer("");
     }
     if (is_lost[id]) return nodes_[id].unanswered.push_back(call);
-    run(id, [&] {
-      serve(call->from.node, id, std::move(call->body), [=, this](std::string body) {
-        if (call->from.node != id) sent_bytes[id] += body.size();
-        call->answer(std::move(body));
-      });
+    serve(call->from.node, id, std::move(call->body), [=, this](std::string body) {
+      if (call->from.node != id) sent_bytes[id] += body.size();
+      call->answer(std::move(body));
     });
   }
 
@@ -133,8 +140,8 @@ class SocketFabric final : public Fabric {
       }
       const auto next = due_.extract(due_.begin());
       lock.unlock();
-      next.mapped().first == kNoNode ? next.mapped().second()
-                                     : run(next.mapped().first, next.mapped().second);
+      next.mapped().first.node == kNoNode ? next.mapped().second()
+                                          : run(next.mapped().first, next.mapped().second);
       lock.lock();
     }
   }
@@ -143,7 +150,7 @@ class SocketFabric final : public Fabric {
   const Path folder_;
   std::mutex timer_mutex_;
   std::condition_variable_any timer_changed_;
-  std::multimap<int64_t, std::pair<NodeId, std::function<void()>>> due_;
+  std::multimap<int64_t, std::pair<Actor, std::function<void()>>> due_;
   std::jthread timer_;
 };
 
@@ -158,24 +165,25 @@ class SimulatedFabric final : public Fabric {
       : Fabric(nodes), nodes_(nodes), one_way_us_(round_trip_us / 2), mbit_(mbit) {}
 
   int64_t now_us() const override { return time_.now_us(); }
-  void after(NodeId node, int64_t wait_us, std::function<void()> work) override {
+  void after(Actor actor, int64_t wait_us, std::function<void()> work) override {
     time_.after(wait_us, [=, this] {
-      if (node == kNoNode || !is_lost[node]) work();
+      if (actor.node == kNoNode || !is_lost[actor.node]) work();
     });
   }
-  void call(NodeId from, NodeId to, std::string request, Replied done) override {
+  void call(Actor from, NodeId to, std::string request, Replied done) override {
     ++calls;
     const auto open = std::make_shared<Replied>(std::move(done));
     const auto end = [open](std::optional<std::string> reply) {
       if (*open) std::exchange(*open, nullptr)(std::move(reply));
     };
     after(from, kCallLimitMs * 1000, [end] { end(std::nullopt); });
-    send(from, to, request.size(), [=, this] {
-      serve(from, to, request,
-            [=, this](const std::string& body) { send(to, from, body.size(), [=] { end(body); }); });
+    send(from.node, to, request.size(), [=, this] {
+      serve(from.node, to, request,
+            [=, this](const std::string& body) { send(to, from.node, body.size(), [=] { end(body); }); });
     });
   }
-  void on_disk(NodeId node, std::function<void()> work) override { after(node, kSyncUs, std::move(work)); }
+  void on_disk(NodeId node, std::function<void()> work) override { after({node}, kSyncUs, std::move(work)); }
+  void run(Actor /*actor*/, std::function<void()> work, bool /*is_long*/) override { work(); }
   std::unique_ptr<LogDisk> make_disk(const std::string& /*name*/) override {
     auto disk = std::make_unique<SimulatedLogDisk>();
     disk->skips_syncs = true;
@@ -204,13 +212,13 @@ class SimulatedFabric final : public Fabric {
 
   void send(NodeId from, NodeId to, size_t size, const std::function<void()>& arrive) {
     constexpr int64_t kHeaderBytes = 100;
-    if (from == to) return after(to, handle(to, 0) - now_us(), arrive);
+    if (from == to) return after({to}, handle(to, 0) - now_us(), arrive);
     const auto bytes = static_cast<int64_t>(size);
     sent_bytes[from] += size;
     int64_t& left_us = nodes_[from].link_free_us;
     left_us = std::max(left_us, handle(from, bytes)) + ((bytes + kHeaderBytes) * 8 / mbit_);
-    after(to, left_us + one_way_us_ - now_us(),
-          [=, this] { after(to, handle(to, bytes) - now_us(), arrive); });
+    after({to}, left_us + one_way_us_ - now_us(),
+          [=, this] { after({to}, handle(to, bytes) - now_us(), arrive); });
   }
 
   SimulatedTime time_;

@@ -78,9 +78,8 @@ class LogNodes {
   static constexpr char kPost = 'p';
   static constexpr char kPackedPost = 'q';
 
-  struct Node final : LogHost {
-    Node(Fabric& given, NodeId own)
-        : fabric(given), id(own), disk(given.make_disk(fmt::format("log-{}", own))) {}
+  struct Host final : LogHost {
+    Host(Fabric& given, Actor own) : fabric(given), id(own) {}
     int64_t now_us() const override { return fabric.now_us(); }
     void after(int64_t wait_us, std::function<void()> work) override {
       fabric.after(id, wait_us, std::move(work));
@@ -97,7 +96,13 @@ class LogNodes {
     }
 
     Fabric& fabric;
-    const NodeId id;
+    const Actor id;
+  };
+  struct Node {
+    Node(Fabric& fabric, NodeId id)
+        : host(fabric, {id, true}), disk(fabric.make_disk(fmt::format("log-{}", id))) {}
+
+    Host host;  // of the follower
     std::unique_ptr<LogDisk> disk;
     LogReplica replica{*disk};
     std::optional<LogFollower> follower;
@@ -121,9 +126,9 @@ class LogNodes {
 
   using AskKeepers = std::function<void(NodeId, std::function<void(std::optional<AgreedEnd>)>)>;
   void start(const LogAppender::Term& term, const AskKeepers& ask_keepers) {
-    fabric_.after(kLeader, 0, [=, this] {
+    fabric_.after({kLeader}, 0, [=, this] {
       epoch_ = term.epoch;
-      appender.emplace(*nodes[kLeader], term, RecordMap(), LogLimits{.waiting_bytes = size_t{256} << 20});
+      appender.emplace(leader_host_, term, RecordMap(), LogLimits{.waiting_bytes = size_t{256} << 20});
       std::map<NodeId, LogNode> all;
       for (NodeId id = 0; id < nodes.size(); ++id)
         all[id] = {id, 0, first_holder_ == 0 || id >= first_holder_, 1};
@@ -133,9 +138,9 @@ class LogNodes {
     for (size_t range = 0; range < bounds_.size(); ++range)
       for (size_t copy = 0; copy < copies_; ++copy) *spans[holder_of(range, copy)].Add() = span_of(range);
     for (NodeId id = first_holder_; id < nodes.size(); ++id) {
-      fabric_.after(id, int64_t{1000} * (id + 1), [=, this, own = spans[id]] {
+      fabric_.after({id, true}, int64_t{1000} * (id + 1), [=, this, own = spans[id]] {
         const LogFollower::Cluster cluster{[] { return kLeader; }, std::bind_front(ask_keepers, id)};
-        nodes[id]->follower.emplace(*nodes[id], cluster, id, own, 0, size_t{1} << 30);
+        nodes[id]->follower.emplace(nodes[id]->host, cluster, id, own, 0, size_t{1} << 30);
       });
     }
   }
@@ -143,7 +148,7 @@ class LogNodes {
   // Through `gateway`, which packs it for the leader. The position is 0 if it has failed.
   void post(NodeId from, NodeId gateway, uint64_t number, const std::function<void(LogPosition)>& done) {
     std::string request = kPost + std::string(bytes_of(number)).append(pool_.text(number));
-    fabric_.call(from, gateway, std::move(request), [done](const std::optional<std::string>& reply) {
+    fabric_.call({from}, gateway, std::move(request), [done](const std::optional<std::string>& reply) {
       done(reply && !reply->empty() ? std::stoull(*reply) : 0);
     });
   }
@@ -166,15 +171,25 @@ class LogNodes {
   std::function<void(NodeId to, std::string request, Fabric::Answer)> serve_other;
 
  private:
+  static constexpr size_t kLongNewsBytes = 32 << 10;
+
   void serve(NodeId from, NodeId to, std::string bytes, Fabric::Answer answer) {
     if (bytes[0] == kPost) return take_in(to, bytes, answer);
-    if (bytes[0] == kPackedPost) return append(bytes, answer);
-    if (bytes[0] != kOfLog) return serve_other(to, std::move(bytes), std::move(answer));
+    if (bytes[0] == kPackedPost) return fabric_.run({to}, [&] { append(bytes, answer); });
+    if (bytes[0] != kOfLog)
+      return fabric_.run({to}, [&] { serve_other(to, std::move(bytes), std::move(answer)); });
     wal::Request request;
     invariant(request.ParseFromArray(bytes.data() + 1, static_cast<int>(bytes.size() - 1)),
               "a request parses");
-    if (request.has_question()) return answer(appender->answer(from, request.question()).SerializeAsString());
-    if (request.has_news()) return answer(nodes[to]->follower->take(request.news()).SerializeAsString());
+    if (request.has_question())
+      return fabric_.run({to},
+                         [&] { answer(appender->answer(from, request.question()).SerializeAsString()); });
+    if (request.has_news()) {
+      const bool is_long = request.news().lines().size() > kLongNewsBytes;
+      const auto news = std::make_shared<wal::News>(std::move(*request.mutable_news()));
+      return fabric_.run(
+          {to, true}, [=, this] { answer(nodes[to]->follower->take(*news).SerializeAsString()); }, is_long);
+    }
     fabric_.on_disk(to, [=, this, request = std::move(request)] {
       answer(nodes[to]->replica.serve(request).SerializeAsString());
     });
@@ -183,7 +198,7 @@ class LogNodes {
   void take_in(NodeId gateway, std::string_view post, const Fabric::Answer& answer) {
     const std::string_view id = post.substr(1, sizeof(uint64_t));
     const std::string body = encode_post({kTable, std::string(post.substr(1 + id.size()))});
-    fabric_.call(gateway, kLeader, (kPackedPost + std::string(id)).append(body),
+    fabric_.call({gateway}, kLeader, (kPackedPost + std::string(id)).append(body),
                  [answer](const std::optional<std::string>& reply) { answer(reply.value_or("")); });
   }
 
@@ -195,6 +210,7 @@ class LogNodes {
   }
 
   Fabric& fabric_;
+  Host leader_host_{fabric_, {kLeader}};
   const PostPool& pool_;
   const NodeId first_holder_;
   const size_t holders_;

@@ -1,10 +1,19 @@
 #include "log/holder/line_list.h"
 
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <cstring>
 #include <utility>
 
 namespace prefixsort {
+namespace {
+
+// A new line goes after its equals.
+bool precedes(const LineList::Node& node, uint64_t table, std::string_view line) {
+  return node.table != table ? node.table < table : node.line() <= line;
+}
+
+}  // namespace
 
 LineList::LineList(size_t block_bytes, uint64_t seed) : block_bytes_(block_bytes), dice_(seed, 0) {}
 
@@ -24,52 +33,83 @@ LineList::Node* LineList::make_node(int levels, std::string_view line) {
   return new (place + link_bytes) Node{.size = static_cast<uint32_t>(line.size())};
 }
 
-// On each level, the last node that `is_before`.
-LineList::Path LineList::descend(const auto& is_before) const {
-  Path path{};
-  const Node* node = &head_.node;
-  const Node* stop = nullptr;
-  for (int level = kLevels - 1; level >= 0; --level) {
-    const Node* next = node->next(level);
-    for (; next != stop; next = node->next(level)) {
-      // Most of the time goes in waiting for memory, and one of these two is read next.
-      __builtin_prefetch(next->next(level));
-      if (level > 0) __builtin_prefetch(node->next(level - 1));
-      if (!is_before(*next)) break;
-      node = next;
-    }
+// Takes one comparison further, and returns whether it has more to make.
+bool LineList::Search::step(const auto& is_before) {
+  const Node* node = path[level];
+  if (const Node* next = node->next(level); next != stop && is_before(*next)) {
+    path[level] = next;
+  } else {
     stop = next;
-    path[level] = node;
+    if (level == 0) return false;
+    path[--level] = node;
   }
-  return path;
+  if (const Node* next = path[level]->next(level)) {
+    __builtin_prefetch(&next->link(level));
+    __builtin_prefetch(next + 1);
+    __builtin_prefetch(reinterpret_cast<const char*>(next + 1) + 63);
+  }
+  return true;
 }
 
+// Most of a search's time goes in waiting for memory, so several take their steps in turn (Kocberber, Falsafi
+// and Grot, 2015).
 void LineList::add(const BatchPart& part) {
   invariant(part.position > last_, "posts are added in order, and once");
   last_ = part.position;
-  for_each_line(part, [&](std::string_view line, bool is_tombstone) {
-    const Path path = descend([&](const Node& node) {
-      return node.table != part.table ? node.table < part.table : node.line() <= line;
-    });
-    const int levels = std::min(kLevels, 1 + (std::countr_zero(dice_.next()) / 2));
-    Node* node = make_node(levels, line);
-    node->table = part.table;
-    node->position = part.position;
-    node->is_tombstone = is_tombstone;
-    node->previous.store(path[0], std::memory_order_relaxed);
-    for (int level = 0; level < levels; ++level) {
-      node->link(level).store(path[level]->next(level), std::memory_order_relaxed);
-      path[level]->link(level).store(node, std::memory_order_release);
+  boost::container::static_vector<Addition, 16> additions;
+  const auto add_all = [&] {
+    for (bool has_more = true; std::exchange(has_more, false);) {
+      for (Addition& one : additions) {
+        one.is_placed = one.is_placed || !one.search.step([&](const Node& node) {
+          return precedes(node, part.table, one.line);
+        });
+        has_more |= !one.is_placed;
+      }
     }
-    if (const Node* next = node->next())
-      const_cast<Node*>(next)->previous.store(node, std::memory_order_release);
+    for (const Addition& one : additions) insert(part, one);
+    additions.clear();
+  };
+  for_each_line(part, [&](std::string_view line, bool is_tombstone) {
+    additions.push_back({line, is_tombstone, begin_search()});
+    if (additions.size() == additions.capacity()) add_all();
   });
+  add_all();
+}
+
+void LineList::insert(const BatchPart& part, const Addition& addition) {
+  const int levels = std::min(kLevels, 1 + (std::countr_zero(dice_.next()) / 2));
+  Node* node = make_node(levels, addition.line);
+  node->table = part.table;
+  node->position = part.position;
+  node->is_tombstone = addition.is_tombstone;
+  for (int level = 0; level < levels; ++level) {
+    const Node* before = addition.search.path[level];
+    const Node* after = before->next(level);
+    // Others of its post may have come between since the search.
+    for (; after != nullptr && precedes(*after, part.table, addition.line); after = before->next(level))
+      before = after;
+    if (level == 0) node->previous.store(before, std::memory_order_relaxed);
+    node->link(level).store(after, std::memory_order_relaxed);
+    before->link(level).store(node, std::memory_order_release);
+  }
+  if (const Node* next = node->next())
+    const_cast<Node*>(next)->previous.store(node, std::memory_order_release);
+}
+
+LineList::Search LineList::begin_search() const {
+  Search search;
+  search.path.back() = &head_.node;
+  return search;
 }
 
 const LineList::Node* LineList::find_before(uint64_t table, std::optional<std::string_view> line) const {
-  return descend([&](const Node& node) {
+  const auto is_before = [&](const Node& node) {
     return node.table != table ? node.table < table : !line || node.line() < *line;
-  })[0];
+  };
+  Search search = begin_search();
+  while (search.step(is_before)) {
+  }
+  return search.path.front();
 }
 
 }  // namespace prefixsort

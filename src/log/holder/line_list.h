@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -45,9 +46,21 @@ class LineList {
   const Node* find_before(uint64_t table, std::optional<std::string_view> line) const;
 
  private:
-  using Path = std::array<const Node*, kLevels>;
+  struct Search {
+    std::array<const Node*, kLevels> path{};  // on each level, the last node before the place
+    int level = kLevels - 1;
+    const Node* stop = nullptr;  // which is known not to be before it
+    bool step(const auto& is_before);
+  };
+  struct Addition {
+    std::string_view line;
+    bool is_tombstone = false;
+    Search search;
+    bool is_placed = false;
+  };
 
-  Path descend(const auto& is_before) const;
+  Search begin_search() const;
+  void insert(const BatchPart& part, const Addition& addition);
   Node* make_node(int levels, std::string_view line);
 
   const size_t block_bytes_;
