@@ -6,6 +6,8 @@
 // of their holders, checked against the posts that were sent, and trimmed.
 //
 // It first prints the least that a post can take here. bench/log_postgres.py times PostgreSQL.
+#include <sys/resource.h>
+
 #include "base/test_folder.h"
 #include "cluster/test_cluster.h"
 #include "log_nodes.h"
@@ -85,6 +87,7 @@ class Bench {
     end_us_ = start_us + (options_["--seconds"] * 1'000'000);
     writing_ = writers;
     for (int64_t writer = 0; writer < writers; ++writer) fabric_.run({client_}, [&] { write(); });
+    ::setpriority(PRIO_PROCESS, ::gettid(), kJobNiceness);  // its check stands for a merge
     while (writing_ > 0) {
       fabric_.run_for(std::clamp<int64_t>(end_us_ - steady_us(), 1000, 1'000'000));
       if (steady_us() < end_us_) check_and_trim();

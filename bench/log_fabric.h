@@ -75,11 +75,12 @@ class SocketFabric final : public Fabric {
     timer_ = {};
     for (Node& node : nodes_) std::scoped_lock(node.mutexes[0], node.mutexes[1]);
     for (Node& node : nodes_) node.disk.reset();
+    for (Node& node : nodes_) node.sorter.reset();
     for (Node& node : nodes_) node.network.reset();
   }
   Network& network(NodeId node) { return *nodes_[node].network; }
   void run(Actor actor, std::function<void()> work, bool is_long = false) override {
-    if (is_long) return on_disk(actor.node, [=, this] { run(actor, work); });
+    if (is_long) return nodes_[actor.node].sorter->post([=, this] { run(actor, work); });
     const std::scoped_lock lock(nodes_[actor.node].mutexes[actor.is_follower ? 1 : 0]);
     if (!is_lost[actor.node]) work();
   }
@@ -115,6 +116,7 @@ class SocketFabric final : public Fabric {
     uint16_t port = 0;
     clockid_t cpu_clock{};
     std::unique_ptr<Workers> disk = std::make_unique<Workers>(3);
+    std::unique_ptr<Workers> sorter = std::make_unique<Workers>(1, kJobNiceness);
     std::vector<std::shared_ptr<Incoming>> unanswered;
   };
 
