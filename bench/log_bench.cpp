@@ -48,9 +48,7 @@ class Bench {
     for (NodeId node = 0; node < client_; ++node) poll_keepers(node);
     await("an election", [&] { return (term_ = catalogs_[LogNodes::kLeader]->campaign()) != nullptr; });
     nodes_.start({term_->epoch(), [this] { return term_->proof()(); }, std::bind_front(&Bench::commit, this)},
-                 [this](NodeId node, const auto& done) {
-                   fabric_.after({node, true}, 1000, [done] { done(std::nullopt); });
-                 });
+                 std::bind_front(&Bench::ask_keepers, this));
     fabric_.run_for(2'500'000);  // until the leases of any earlier leader have ended
   }
   ~Bench() {
@@ -122,6 +120,12 @@ class Bench {
   void poll_keepers(NodeId node) {
     catalogs_[node]->poll_keepers();
     fabric_.after({node}, 50'000, [=, this] { poll_keepers(node); });
+  }
+
+  void ask_keepers(NodeId node, const std::function<void(NodeId, const std::string&)>& on_answer) {
+    catalogs_[node]->ask_for_log_head([=, this](NodeId keeper, const std::string& answer) {
+      fabric_.run({node, true}, [&] { on_answer(keeper, answer); });
+    });
   }
 
   void commit(RecordMap changes, std::function<void(bool)> done) {

@@ -19,6 +19,7 @@ namespace {
 
 constexpr char kCommit = 'w';
 constexpr char kAskKeeper = 'k';
+constexpr std::array<NodeId, 6> kKeepers = {0, 1, 2, 3, 4, 5};
 
 class Bench {
  public:
@@ -26,7 +27,7 @@ class Bench {
       : options_(std::move(options)),
         count_(options_["--nodes"]),
         fabric_(fabric),
-        keepers_(std::min<size_t>(count_, 6)),
+        keepers_(std::min<size_t>(count_, kKeepers.size())),
         nodes_(fabric, pool_, count_, count_ >= 64 ? 1 : 0, count_ >= 5 ? 3 : 2) {
     for (NodeId id = 0; id < keepers_.size(); ++id)
       keepers_[id].disk = fabric.make_disk(fmt::format("keeper-{}", id));
@@ -55,16 +56,19 @@ class Bench {
     uint64_t bytes = 0;
     wal::Head head;
   };
-  struct Asking {
-    std::function<void(std::optional<AgreedEnd>)> done;
-    std::map<NodeId, KeeperEnd> answers{};
-  };
 
   bool is_quorum(size_t count) const { return 2 * count > keepers_.size(); }
 
   void serve_keeper(NodeId id, const std::string& request, const Fabric::Answer& answer) {
     StandIn& keeper = keepers_[id];
-    if (request[0] == kAskKeeper) return answer(keeper.head.SerializeAsString());
+    if (request[0] == kAskKeeper) {
+      keeper::Answer said;
+      said.set_accepted(true);
+      said.mutable_stamp()->set_epoch(1);
+      said.set_config(config_);
+      said.set_log_head(keeper.head.SerializeAsString());
+      return answer(said.SerializeAsString());
+    }
     fabric_.on_disk(id, [=, this, &keeper] {
       const std::scoped_lock lock(keeper.mutex);
       keeper.disk->write({1, 1}, std::exchange(keeper.bytes, keeper.bytes + request.size()), request);
@@ -87,22 +91,10 @@ class Bench {
     }
   }
 
-  void ask_keepers(NodeId node, std::function<void(std::optional<AgreedEnd>)> done) {
-    const auto asking = std::make_shared<Asking>(std::move(done));
-    const auto conclude = [=, this](bool is_last_call) {
-      const auto end =
-          agree_on_end(asking->answers, [&](const auto& some) { return is_quorum(some.size()); });
-      if (asking->done && end && (is_last_call || end->is_certain()))
-        std::exchange(asking->done, nullptr)(end);
-      return end.has_value();
-    };
+  void ask_keepers(NodeId node, const std::function<void(NodeId, const std::string&)>& on_answer) {
     for (NodeId keeper = 0; keeper < keepers_.size(); ++keeper) {
-      fabric_.call({node, true}, keeper, {kAskKeeper}, [=, this](const std::optional<std::string>& reply) {
-        if (!asking->done) return;
-        if (!reply) return std::exchange(asking->done, nullptr)(std::nullopt);
-        asking->answers[keeper].epoch = 1;
-        asking->answers[keeper].head.ParseFromString(*reply);
-        if (conclude(false) && asking->done) fabric_.after({node, true}, 1000, [=] { conclude(true); });
+      fabric_.call({node, true}, keeper, {kAskKeeper}, [=](const std::optional<std::string>& reply) {
+        if (reply) on_answer(keeper, *reply);
       });
     }
   }
@@ -186,6 +178,7 @@ class Bench {
   Fabric& fabric_;
   const PostPool pool_{7};
   std::vector<StandIn> keepers_;
+  const std::string config_ = majority_config(std::span(kKeepers).first(keepers_.size())).SerializeAsString();
   LogNodes nodes_;
   Dice dice_{7, 1};
   uint64_t posts_ = 0;

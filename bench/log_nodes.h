@@ -124,7 +124,7 @@ class LogNodes {
     fabric.serve = std::bind_front(&LogNodes::serve, this);
   }
 
-  using AskKeepers = std::function<void(NodeId, std::function<void(std::optional<AgreedEnd>)>)>;
+  using AskKeepers = std::function<void(NodeId, std::function<void(NodeId, const std::string&)>)>;
   void start(const LogAppender::Term& term, const AskKeepers& ask_keepers) {
     fabric_.after({kLeader}, 0, [=, this] {
       epoch_ = term.epoch;

@@ -388,6 +388,8 @@ std::string Catalog::serve_peer(std::string_view request) {
     if (message.founding() != own.founding() ||
         std::ranges::count(options.cluster()->keepers, options.self) == 0)
       return {};
+    if (message.poll().wants_log_head())
+      return own.grants().say_log_head(own.watch().state(boot_ms())).SerializeAsString();
     std::vector<Opening> opened;
     for (const keeper::Opened& one : message.poll().opens()) opened.push_back({one.job(), one.reader()});
     return own.grants()
@@ -434,6 +436,19 @@ bool Catalog::is_current(Stamp stamp) {
 void Catalog::refresh(KeeperSnapshot& snapshot, const std::function<bool(std::string_view)>& wanted) {
   if (snapshot.config.empty() || !state_->keeper->grants().shows(snapshot))
     snapshot = state_->keeper->snapshot(wanted);
+}
+
+void Catalog::ask_for_log_head(const std::function<void(NodeId, const std::string&)>& on_answer) {
+  keeper::Request request;
+  request.set_founding(state_->keeper->founding());
+  request.mutable_poll()->mutable_reader();
+  request.mutable_poll()->set_wants_log_head(true);
+  const Options& options = state_->shared->options;
+  for (const auto cluster = options.cluster(); const NodeId keeper : cluster->keepers) {
+    options.call_peer(keeper, request.SerializeAsString(), {}, [=](const Reply& reply) {
+      if (!reply.error) on_answer(keeper, reply.body);
+    });
+  }
 }
 
 void Catalog::confirm(const KeeperSnapshot& snapshot, const std::set<Opening>& opened) {

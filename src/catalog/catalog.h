@@ -125,6 +125,9 @@ class Catalog {
   // Throws kUnreachable unless the keepers say that it is what readers must see. They tell the leader that
   // the versions of these jobs are being read.
   void confirm(const KeeperSnapshot& snapshot, const std::set<Opening>& opened);
+  // Asks each keeper, none of which waits for its disk. `on_answer` gets a keeper.Answer from each that
+  // answers, on the network's thread. Thread-safe, and never waits.
+  void ask_for_log_head(const std::function<void(NodeId, const std::string&)>& on_answer);
 
  private:
   struct State;

@@ -3,6 +3,7 @@
 #include "catalog/etcd/lease.h"
 #include "catalog/keepers/keeper_messages.h"
 #include "cluster/test_cluster.h"
+#include "log/holder/agreed_end.h"
 
 namespace prefixsort {
 namespace {
@@ -79,6 +80,48 @@ TEST(AheadOfEtcd, ALeaderThatHasASuccessorConfirmsNothing) {
   for (const NodeId node : {1, 2}) ASSERT_TRUE(serve(cluster.node(node), fence).accepted());
   EXPECT_THROW(deposed->write_ahead_of_etcd({{"table", "late"}}), Error);
   EXPECT_FALSE(deposed->holds());
+}
+
+std::optional<AgreedEnd> ask_where_the_log_ends(Catalog& reader) {
+  KeeperAnswers answers;  // this cluster's calls are answered at once
+  reader.ask_for_log_head(
+      [&](NodeId keeper, const std::string& answer) { answers[keeper].ParseFromString(answer); });
+  return agree_on_end(answers);
+}
+
+TEST(AheadOfEtcd, KeepersSayWhereTheLogEndsWithNoLeaderUnlessTooManyMayHaveGoneBack) {
+  TestCluster cluster(4);
+  auto term = cluster.elect(0);
+  const auto commit = [&](uint64_t end) {
+    wal::Head head;
+    head.set_end(end);
+    term->write_ahead_of_etcd({{kLogHeadKey, head.SerializeAsString()}});
+  };
+  const auto await_all_believed = [&] {
+    for (const NodeId node : cluster.file.keepers)
+      await("a keeper's check", [&] { return serve(cluster.node(node)).verified(); });
+  };
+  commit(100);
+  cluster.stop_node(3);
+  remove_all(cluster.file.nodes[3].dir);
+  cluster.start_node(3);
+  term->write({{"other", "1"}}, {});
+  await_all_believed();
+  term.reset();
+  cluster.stop_node(0);
+  EXPECT_EQ(ask_where_the_log_ends(cluster.node(1)).value().committed, 100);  // with the one that was filled
+  cluster.start_node(0);
+  term = cluster.elect(1);
+  await_all_believed();
+  commit(200);
+  term.reset();
+  EXPECT_EQ(ask_where_the_log_ends(cluster.node(1)).value().committed, 200);
+  for (const NodeId node : {2, 3}) {
+    cluster.stop_node(node);
+    cluster.start_node(node);
+    serve(cluster.node(node));
+  }
+  EXPECT_FALSE(ask_where_the_log_ends(cluster.node(1)));
 }
 
 // The keepers are sent the write that this leader made after the snapshot to which it has gone back.

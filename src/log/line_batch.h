@@ -1,5 +1,8 @@
 #pragma once
 
+#include <bit>
+#include <span>
+
 #include "base/varint.h"
 #include "log/frames.h"
 
@@ -16,14 +19,23 @@ struct BatchPart {
   std::string_view lines;
 };
 
-inline void append_batch_line(std::string& lines, std::string_view line, bool is_tombstone) {
-  append_varint(lines, (2 * line.size()) + (is_tombstone ? 1 : 0));
-  lines.append(line);
-}
+struct BatchLine {
+  std::string_view line;
+  bool is_tombstone = false;
+  uint64_t head() const { return (2 * line.size()) + (is_tombstone ? 1 : 0); }
+};
 
-inline void append_batch_part(std::string& batch, const BatchPart& part) {
-  for (const uint64_t number : {part.position, part.table, part.lines.size()}) append_varint(batch, number);
-  batch.append(part.lines);
+inline std::string make_batch_part(LogPosition position, uint64_t table, std::span<const BatchLine> lines) {
+  size_t size = 0;
+  for (const BatchLine& one : lines) size += ((std::bit_width(one.head() | 1) + 6) / 7) + one.line.size();
+  std::string part;
+  for (const uint64_t number : {position, table, size}) append_varint(part, number);
+  part.reserve(part.size() + size);
+  for (const BatchLine& one : lines) {
+    append_varint(part, one.head());
+    part.append(one.line);
+  }
+  return part;
 }
 
 inline BatchPart take_batch_part(ByteReader& batch) {

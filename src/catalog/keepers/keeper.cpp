@@ -90,7 +90,7 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   answer.set_incarnation(first_incarnation_ + watch.spell);
   if (standing_ != keeper::SOUND) verified_.reset();
   answer.set_verified(watch.is_unbroken && verified_ == answer.incarnation());
-  grants_.follow(request, watch.spell, answer, boot_ms());
+  grants_.follow(request, watch.spell, answer, boot_ms(), log_ ? log_->log_head() : "");
   if (answer.accepted() && request.has_append()) answer.clear_config();  // the leader has it
   if (watch.heard > stamp()) set_stamp(answer.mutable_heard(), watch.heard);
   answer.set_accepts_loss(accepts_loss_ && !lost_.empty());

@@ -18,6 +18,8 @@ using KeeperAnswers = std::map<NodeId, keeper::Answer>;
 
 // The catalogue holds its own keeper::Config under this key. The leader's records never use it.
 constexpr const char* kConfigKey = "(keepers)";
+// Keepers have this record in memory too, and say it to readers. See log/holder/follower.h.
+constexpr const char* kLogHeadKey = "log/head";
 
 // Empty if the bytes are, or if they are damaged.
 keeper::Config parse_config(const std::string& bytes);

@@ -94,8 +94,9 @@ keeper::Answer ReadLease::recall(Stamp write, int64_t now_ms) {
 // ---- The keeper ----
 
 void LeaseGrants::follow(const keeper::Request& request, uint64_t watch_spell, keeper::Answer& answer,
-                         int64_t now_ms) {
+                         int64_t now_ms, std::string log_head) {
   const std::scoped_lock lock(mutex_);
+  log_head_ = std::move(log_head);
   if (request.has_fence()) {
     answer.set_led_ago_ms(static_cast<uint64_t>(now_ms - led_ms_.value_or(started_ms_)));
     answer.set_was_led(led_ms_.has_value());
@@ -148,12 +149,27 @@ void LeaseGrants::forget_lapsed_pins(int64_t now_ms) {
   std::erase_if(opened_ms_, [&](const auto& opened) { return now_ms - opened.second >= kPinMs; });
 }
 
+bool LeaseGrants::is_believed(const KeeperWatch::State& watch) const {
+  const bool is_level_with_all = verified_spell_ && watch.has_heard_all && watch.heard <= stamp_;
+  return watch.is_unbroken && (verified_spell_ == watch.spell || is_level_with_all);
+}
+
+keeper::Answer LeaseGrants::say_log_head(const KeeperWatch::State& watch) const {
+  const std::scoped_lock lock(mutex_);
+  keeper::Answer answer;
+  if (!is_believed(watch) || watch.heard > stamp_) return answer;
+  answer.set_accepted(true);
+  answer.set_config(config_);
+  set_stamp(answer.mutable_stamp(), stamp_);
+  answer.set_log_head(log_head_);
+  return answer;
+}
+
 keeper::Answer LeaseGrants::serve(const keeper::Lessee& reader, const KeeperWatch::State& watch,
                                   int64_t now_ms, const std::vector<Opening>& opened) {
   const std::scoped_lock lock(mutex_);
   keeper::Answer answer;
-  const bool is_level_with_all = verified_spell_ && watch.has_heard_all && watch.heard <= stamp_;
-  if (!watch.is_unbroken || (verified_spell_ != watch.spell && !is_level_with_all)) return answer;
+  if (!is_believed(watch)) return answer;
   answer.set_accepted(true);
   answer.set_config(config_);
   set_stamp(answer.mutable_stamp(), stamp_);

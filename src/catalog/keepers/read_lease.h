@@ -79,23 +79,28 @@ class LeaseGrants {
 
   void set_nodes(size_t nodes) { lease_ms_ = read_lease_ms(nodes); }
   // Takes the keeper's state from its answer to a leader, and adds the lessees if that needs them.
-  void follow(const keeper::Request& request, uint64_t watch_spell, keeper::Answer& answer, int64_t now_ms);
+  void follow(const keeper::Request& request, uint64_t watch_spell, keeper::Answer& answer, int64_t now_ms,
+              std::string log_head = {});
   // Refuses unless a leader has found this process up to date, so no old disk or snapshot counts. After a
   // break in its watch, all the other keepers together can find that too.
   keeper::Answer serve(const keeper::Lessee& reader, const KeeperWatch::State& watch, int64_t now_ms,
                        const std::vector<Opening>& opened = {});
+  // Refuses as that does, and also while it knows of a write that it lacks. It gives no lease.
+  keeper::Answer say_log_head(const KeeperWatch::State& watch) const;
 
   Stamp visible() const;
   // Whether this keeper would still give readers the same records.
   bool shows(const KeeperSnapshot& snapshot) const;
 
  private:
+  bool is_believed(const KeeperWatch::State& watch) const;
   void forget_lapsed_pins(int64_t now_ms);
 
   const int64_t started_ms_;
   std::atomic<int64_t> lease_ms_ = read_lease_ms(1);
   mutable std::mutex mutex_;
   std::string config_;
+  std::string log_head_;
   int64_t new_rules_until_ms_ = 0;  // the end of the leases that were given under other keepers
   Stamp stamp_;
   Stamp visible_;

@@ -158,8 +158,10 @@ void RecordLog::append(const keeper::Entry& entry) {
 
 void RecordLog::note(const keeper::Entry& entry) {
   stamp_ = to_stamp(entry.stamp());
-  for (const keeper::Change& change : entry.changes())
+  for (const keeper::Change& change : entry.changes()) {
     if (change.key() == kConfigKey) config_ = change.value();
+    if (change.key() == kLogHeadKey) log_head_ = change.value();
+  }
   for (const keeper::Progress& one : entry.progress())
     progress_[one.keeper()] = std::max(progress_[one.keeper()], to_stamp(one));
 }

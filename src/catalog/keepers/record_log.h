@@ -7,7 +7,8 @@
 
 namespace prefixsort {
 
-// A file of changes to the catalogue. Only its length, last stamp, config and progress are held in memory.
+// A file of changes to the catalogue. Only its length, last stamp, progress and two records are held in
+// memory.
 class RecordLog {
  public:
   static constexpr const char* kKeepersName = "records";
@@ -22,6 +23,7 @@ class RecordLog {
 
   Stamp stamp() const { return stamp_; }
   const std::string& config() const { return config_; }
+  const std::string& log_head() const { return log_head_; }
   // The last write that each keeper is known to have synced.
   const std::map<uint32_t, Stamp>& progress() const { return progress_; }
   uint64_t size_bytes() const { return size_bytes_; }
@@ -48,6 +50,7 @@ class RecordLog {
   uint64_t size_bytes_ = 0;
   Stamp stamp_;
   std::string config_;
+  std::string log_head_;
   std::map<uint32_t, Stamp> progress_;
   bool intact_ = true;
   bool damaged_ = false;

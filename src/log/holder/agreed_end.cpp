@@ -4,23 +4,26 @@
 
 namespace prefixsort {
 
-// Within an epoch the end only grows. So a quorum of the latest keepers proves a commit, and a quorum of the
-// earliest disproves all later ones, since any two quorums share a keeper. Across epochs ends cannot be
+// Within a term the end only grows. So a quorum of the latest keepers proves a commit, and a quorum of the
+// earliest disproves all later ones, since any two quorums share a keeper. Across terms ends cannot be
 // compared: a new leader may give other posts the positions of a write that it has not found.
-std::optional<AgreedEnd> agree_on_end(const std::map<NodeId, KeeperEnd>& answers,
-                                      const std::function<bool(const std::set<NodeId>&)>& is_write_quorum) {
-  std::map<uint64_t, std::multimap<LogPosition, NodeId>> by_epoch;
-  for (const auto& [keeper, end] : answers) by_epoch[end.epoch].emplace(end.head.end(), keeper);
-  const auto completing_quorum = [&](const auto& keepers) -> const wal::Head* {
-    for (std::set<NodeId> so_far; const auto& [end, keeper] : keepers) {
-      so_far.insert(keeper);
-      if (is_write_quorum(so_far)) return &answers.at(keeper).head;
-    }
-    return nullptr;
-  };
-  for (const auto& [epoch, keepers] : std::views::reverse(by_epoch)) {
-    if (const wal::Head* most = completing_quorum(keepers))
-      return AgreedEnd{epoch, completing_quorum(std::views::reverse(keepers))->end(), *most};
+std::optional<AgreedEnd> agree_on_end(const KeeperAnswers& answers) {
+  using Heads = std::multimap<LogPosition, std::pair<NodeId, wal::Head>>;
+  std::map<std::pair<uint64_t, std::string_view>, Heads> by_term;  // a config names its term, and its rules
+  for (const auto& [keeper, answer] : answers)
+    if (wal::Head head; answer.accepted() && head.ParseFromString(answer.log_head()))
+      by_term[{answer.stamp().epoch(), answer.config()}].emplace(head.end(), std::pair(keeper, head));
+  for (const auto& [term, heads] : std::views::reverse(by_term)) {
+    const keeper::Config config = parse_config(std::string(term.second));
+    const auto completing_quorum = [&](const auto& in_order) -> const wal::Head* {
+      for (NodeSet so_far; const auto& [end, answer] : in_order) {
+        so_far.insert(answer.first);
+        if (config.rules_size() > 0 && is_write_quorum(config, so_far)) return &answer.second;
+      }
+      return nullptr;
+    };
+    if (const wal::Head* most = completing_quorum(heads))
+      return AgreedEnd{term.first, completing_quorum(std::views::reverse(heads))->end(), *most};
   }
   return std::nullopt;
 }

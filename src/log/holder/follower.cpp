@@ -7,7 +7,8 @@ namespace prefixsort {
 namespace {
 
 constexpr int64_t kTickUs = 20'000;
-constexpr int64_t kLeaderLateUs = 40'000;  // then the keepers are asked too
+constexpr int64_t kLeaderLateUs = 40'000;    // then the keepers are asked too
+constexpr int64_t kKeepersLateUs = 200'000;  // then they are asked again
 constexpr int64_t kLeaderRestUs = 200'000;
 constexpr int64_t kPatienceUs = 5'000'000;
 constexpr int64_t kInTouchUs = 5'000'000;  // so that a new leader feeds it, though nobody reads
@@ -101,8 +102,8 @@ void LogFollower::advance() {
     ask_leader(awaited);
   const bool is_leader_late =
       has_leader_failed_ || (leader_asked_us_ && now_us - *leader_asked_us_ >= kLeaderLateUs);
-  if (is_leader_late && !is_asking_keepers_ && !waiting_.empty() &&
-      waiting_.back().number > keepers_asked_for_)
+  const bool awaits_keepers = keepers_asked_us_ && now_us - *keepers_asked_us_ < kKeepersLateUs;
+  if (is_leader_late && !awaits_keepers && !waiting_.empty() && waiting_.back().number > keepers_asked_for_)
     ask_keepers();
   if (!waiting_.empty() && !std::exchange(is_ticking_, true)) calls_.after(kTickUs, [this] { tick(); });
   for (const auto& [done, ready] : answers) done(ready);
@@ -222,19 +223,27 @@ void LogFollower::ask_leader(LogPosition awaited) {
   });
 }
 
+// Each further answer may narrow the doubt, so all are heard, also those to an earlier question.
 void LogFollower::ask_keepers() {
-  is_asking_keepers_ = true;
+  keepers_asked_us_ = calls_.now_us();
   keepers_asked_for_ = reads_;
-  cluster_.ask_keepers(calls_.while_alive([this, last_read = reads_](const std::optional<AgreedEnd>& end) {
-    is_asking_keepers_ = false;
-    if (end && enter(end->epoch)) {
+  const auto answers = std::make_shared<KeeperAnswers>();
+  const auto hear = [=, this, asked_us = keepers_asked_us_, last_read = reads_](NodeId keeper,
+                                                                                const std::string& answer) {
+    if (keepers_asked_us_ != asked_us && (waiting_.empty() || waiting_.front().number > last_read)) return;
+    if (!(*answers)[keeper].ParseFromString(answer)) answers->erase(keeper);
+    const std::optional<AgreedEnd> end = agree_on_end(*answers);
+    if (!end) return;
+    if (keepers_asked_us_ == asked_us) keepers_asked_us_.reset();
+    if (enter(end->epoch)) {
       lines_.note_committed(end->committed);
       lines_.drop_through(end->head.start());
       if (end->head.end() >= head_.end()) head_ = end->head;
       set_horizons(last_read, end->head.end());
     }
     advance();
-  }));
+  };
+  cluster_.ask_keepers(calls_.while_alive(hear));
 }
 
 // Reads one piece of the log, if the head goes further than the lines. A failure waits for a newer head.

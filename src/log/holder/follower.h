@@ -26,9 +26,8 @@ class LogFollower {
  public:
   struct Cluster {
     std::function<NodeId()> leader;  // or kNoNode
-    // Calls back later, with nothing if too few answer. If the end is not certain, it waits a moment for the
-    // rest.
-    std::function<void(std::function<void(std::optional<AgreedEnd>)>)> ask_keepers;
+    // As `Catalog::ask_for_log_head`, but it calls back as a host does.
+    std::function<void(std::function<void(NodeId, const std::string&)>)> ask_keepers;
   };
   // The position to read through. Errors are kUnreachable, or kDisk if the lines do not fit: a follower of
   // fewer spans can then serve the read.
@@ -115,7 +114,7 @@ class LogFollower {
   bool has_leader_failed_ = false;
   int64_t leader_rests_until_us_ = INT64_MIN;
   bool is_subscribed_ = false;
-  bool is_asking_keepers_ = false;
+  std::optional<int64_t> keepers_asked_us_;  // until a quorum has answered
   int64_t heard_us_ = 0;
 
   wal::Head head_;  // of this epoch, to catch up by

@@ -27,15 +27,17 @@ struct Trial {
   // Returns whether it had room.
   bool add_post() {
     const uint64_t table = UINT64_MAX - dice.below(2);
-    std::string lines;
     std::vector<Line> added;
     for (const bool is_tombstone : {true, false}) {
       for (uint64_t count = dice.below(is_tombstone ? 2 : 6); count > 0; --count) {
         added.emplace_back(draw_line(), last + 1, !is_tombstone);
-        append_batch_line(lines, std::get<0>(added.back()), is_tombstone);
       }
     }
-    const BatchPart part{last + 1, table, lines};
+    std::vector<BatchLine> lines;
+    for (const auto& [line, position, is_line] : added) lines.push_back({line, !is_line});
+    const std::string batch = make_batch_part(last + 1, table, lines);
+    ByteReader reader(batch);
+    const BatchPart part = take_batch_part(reader);
     if (!sorted.has_room(SortedLines::cost_of(part))) return false;
     sorted.add(part);
     ++last;

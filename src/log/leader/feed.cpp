@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "log/line_batch.h"
-
 namespace prefixsort {
 namespace {
 
@@ -35,22 +33,29 @@ LogPosition LogFeed::cleared() const {
   return gates_.empty() ? published_ : gates_.front().start;
 }
 
-// Fills the `batch` of each follower that the group has lines for, and returns those.
-std::vector<uint64_t> LogFeed::deal(std::span<const Published> group) {
+// Queues each follower's lines, and returns those that have got any.
+std::vector<uint64_t> LogFeed::deal(std::span<const Published> group, int64_t now_us) {
   std::vector<uint64_t> in_group;
-  std::vector<Subscriber*> in_post;
   for (const auto& [position, post] : group) {
     if (!index_.has_table(post->table)) continue;
+    std::vector<std::pair<uint64_t, Subscriber*>> in_post;
     for_each_line(*post, [&](std::string_view line, bool is_tombstone) {
       for (const uint64_t id : index_.find(post->table, line)) {
         Subscriber& subscriber = subscribers_.at(id);
-        if (subscriber.lines.empty()) in_post.push_back(&subscriber);
-        if (subscriber.lines.empty() && subscriber.batch.empty()) in_group.push_back(id);
-        append_batch_line(subscriber.lines, line, is_tombstone);
+        if (subscriber.dealt.empty()) in_post.emplace_back(id, &subscriber);
+        subscriber.dealt.push_back({line, is_tombstone});
       }
     });
-    for (Subscriber* subscriber : std::exchange(in_post, {}))
-      append_batch_part(subscriber->batch, {position, post->table, std::exchange(subscriber->lines, {})});
+    for (const auto& [id, subscriber] : in_post) {
+      std::deque<Chunk>& queue = subscriber->queue;
+      if (queue.empty()) subscriber->queued_us = now_us;
+      const bool begins_group = queue.empty() || queue.back().through < group.front().position;
+      if (begins_group) in_group.push_back(id);
+      queue.push_back({position, begins_group,
+                       make_batch_part(position, post->table, std::exchange(subscriber->dealt, {}))});
+      subscriber->queued_bytes += queue.back().batch.size();
+      queued_bytes_ += queue.back().batch.size();
+    }
   }
   return in_group;
 }
@@ -60,13 +65,9 @@ void LogFeed::publish(std::span<const Published> group) {
   const int64_t now_us = calls_.now_us();
   Gate gate{std::exchange(published_, group.back().position), {}};
   int64_t last_lease_end_us = now_us;
-  const std::vector<uint64_t> touched = deal(group);
+  const std::vector<uint64_t> touched = deal(group, now_us);
   for (const uint64_t id : touched) {
     Subscriber& subscriber = subscribers_.at(id);
-    if (subscriber.queue.empty()) subscriber.queued_us = now_us;
-    subscriber.queued_bytes += subscriber.batch.size();
-    queued_bytes_ += subscriber.batch.size();
-    subscriber.queue.push_back({published_, std::exchange(subscriber.batch, {})});
     // A later lease comes with news of this group, so only the present one is waited for.
     if (subscriber.lease_end_us <= now_us) continue;
     gate.lessees.insert(id);
@@ -178,7 +179,7 @@ wal::News LogFeed::news_for(uint64_t id, const Subscriber& subscriber) const {
   }
   news.mutable_lines()->reserve(subscriber.queued_bytes);
   for (const Chunk& chunk : subscriber.queue) news.mutable_lines()->append(chunk.batch);
-  news.set_groups(subscriber.queue.size());
+  news.set_groups(std::ranges::count(subscriber.queue, true, &Chunk::begins_group));
   return news;
 }
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "log/frames.h"
+#include "log/line_batch.h"
 #include "log/log_host.h"
 #include "log/span_index.h"
 
@@ -44,8 +44,9 @@ class LogFeed {
   size_t queued_bytes() const { return queued_bytes_; }
 
  private:
-  struct Chunk {  // one follower's lines of one group
+  struct Chunk {  // one follower's lines of one post
     LogPosition through = 0;
+    bool begins_group = false;
     std::string batch;
   };
   struct Subscriber {
@@ -61,8 +62,7 @@ class LogFeed {
     int64_t lease_end_us = INT64_MIN;
     int64_t barred_until_us = INT64_MIN;  // from leases, since it has let one run out on a group
     int64_t heard_us = 0;
-    std::string lines{};  // of the post that is being dealt out
-    std::string batch{};  // of the group
+    std::vector<BatchLine> dealt{};  // of the post that is being dealt out
 
     // Then the queue is of no use to it yet.
     bool is_lagging() const { return held < base; }
@@ -72,7 +72,7 @@ class LogFeed {
     std::set<uint64_t> lessees;
   };
 
-  std::vector<uint64_t> deal(std::span<const Published> group);
+  std::vector<uint64_t> deal(std::span<const Published> group, int64_t now_us);
   void end_gate(LogPosition start);
   void open_gates();
   void take_progress(uint64_t id, Subscriber& subscriber, const wal::Progress& progress);

@@ -5,13 +5,12 @@
 #include <span>
 #include <unordered_map>
 
+#include "catalog/keepers/quorum.h"
 #include "catalog/stamp.h"
 #include "log/frames.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
-
-constexpr const char* kLogHeadKey = "log/head";
 
 // What the catalogue records of a post.
 struct PostSummary {

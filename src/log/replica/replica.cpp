@@ -16,11 +16,11 @@ std::string lines_in(FrameScanner frames, const LogSpans& spans) {
   while (frames.next()) {
     if (!wanted.has_table(ByteReader(frames.body()).varint())) continue;
     const PostContent post = decode_post(frames.body());
-    std::string lines;
+    std::vector<BatchLine> lines;
     for_each_line(post, [&](std::string_view line, bool is_tombstone) {
-      if (!wanted.find(post.table, line).empty()) append_batch_line(lines, line, is_tombstone);
+      if (!wanted.find(post.table, line).empty()) lines.push_back({line, is_tombstone});
     });
-    if (!lines.empty()) append_batch_part(batch, {frames.position(), post.table, lines});
+    if (!lines.empty()) batch += make_batch_part(frames.position(), post.table, lines);
   }
   return batch;
 }

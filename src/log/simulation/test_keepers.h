@@ -1,6 +1,7 @@
 #pragma once
 
-#include "log/holder/agreed_end.h"
+#include <numeric>
+
 #include "log/leader/ledger.h"
 #include "log/simulation/test_world.h"
 
@@ -47,26 +48,20 @@ class ModelKeepers {
     world_.process(leader).after(2 * LogWorld::kCallLimitUs, [write] { write->end(false); });
   }
 
-  void ask(NodeId node, std::function<void(std::optional<AgreedEnd>)> done) {
-    const auto asking = std::make_shared<Asking>(std::move(done));
-    const auto conclude = [this, asking](bool is_last_call) {
-      const auto end = agree_on_end(
-          asking->answers, [&](const auto& some) { return trusts_one_keeper || is_majority(some.size()); });
-      if (asking->done && (is_last_call || (end && end->is_certain())))
-        std::exchange(asking->done, nullptr)(end);
-    };
-    for (NodeId keeper = 0; keeper < keepers_.size(); ++keeper) {
-      world_.send(node, keeper, [=, this, life = world_.process(node).life] {
+  void ask(NodeId node, const std::function<void(NodeId, const std::string&)>& on_answer) {
+    std::vector<NodeId> all(keepers_.size());
+    std::iota(all.begin(), all.end(), 0);
+    for (const NodeId keeper : all) {
+      world_.send(node, keeper, [=, this] {
         const State& state = keepers_[keeper].state;
-        KeeperEnd end{state.stamp.epoch, {}};
-        if (state.records->contains(kLogHeadKey)) end.head.ParseFromString(state.records->at(kLogHeadKey));
-        world_.send(keeper, node, [=, this] {
-          asking->answers[keeper] = end;
-          if (world_.process(node).life == life) conclude(false);
-        });
+        keeper::Answer answer;
+        answer.set_accepted(true);
+        set_stamp(answer.mutable_stamp(), state.stamp);
+        answer.set_config(majority_config(trusts_one_keeper ? std::vector{keeper} : all).SerializeAsString());
+        if (state.records->contains(kLogHeadKey)) answer.set_log_head(state.records->at(kLogHeadKey));
+        world_.send(keeper, node, [=] { on_answer(keeper, answer.SerializeAsString()); });
       });
     }
-    world_.process(node).after(10'000, [conclude] { conclude(true); });
   }
 
   bool ignores_fences = false;
@@ -87,10 +82,6 @@ class ModelKeepers {
     void end(bool is_confirmed) {
       if (done) std::exchange(done, nullptr)(is_confirmed);
     }
-  };
-  struct Asking {
-    std::function<void(std::optional<AgreedEnd>)> done;
-    std::map<NodeId, KeeperEnd> answers{};
   };
 
   bool is_majority(size_t count) const { return 2 * count > keepers_.size(); }
