@@ -22,10 +22,10 @@ void LogRepairer::look() {
 void LogRepairer::check(const wal::File& file, NodeId node) {
   if (!placement_.is_up(node) || busy_.contains(node)) return;
   const std::pair copy(id_of(file), node);
-  const Finding now{placement_.nodes().at(node).incarnation, calls_.now_us()};
-  if (const auto last = findings_.find(copy); last != findings_.end() &&
-                                              last->second.incarnation == now.incarnation &&
-                                              now.checked_us < last->second.checked_us + kCheckGapUs)
+  const uint64_t incarnation = placement_.nodes().at(node).incarnation;
+  const auto last = findings_.find(copy);
+  if (last != findings_.end() && last->second.incarnation == incarnation &&
+      calls_.now_us() < last->second.until_us)
     return;
   busy_.insert(node);
   wal::Request request;
@@ -35,7 +35,8 @@ void LogRepairer::check(const wal::File& file, NodeId node) {
   calls_.call(node, std::move(request), [=, this](const wal::Reply& reply) {
     busy_.erase(node);
     if (error_in(reply).fault() == Fault::kUnreachable) return;
-    findings_[copy] = {now.incarnation, now.checked_us, !has_failed(reply)};
+    findings_[copy] = {incarnation, calls_.now_us() + (has_failed(reply) ? kRecheckGapUs : kCheckGapUs),
+                       !has_failed(reply)};
     for (const wal::File& next : writer_.files())
       if (std::ranges::count(next.nodes(), node) > 0) check(next, node);
   });
@@ -108,13 +109,16 @@ void LogRepairer::copy_from(LogPosition from) {
 }
 
 void LogRepairer::end_copy(bool is_whole) {
-  const wal::File file = source_->file();
+  wal::File file = source_->file();
   source_.reset();
   swept_.erase(target_);  // the file may have been dropped meanwhile
   if (!is_whole) return;
+  findings_[{id_of(file), target_}] = {target_incarnation_, calls_.now_us() + kCheckGapUs, true};
+  if (std::ranges::count(file.nodes(), target_) == 0) file.add_nodes(target_);
+  // A copy that has failed its check may yet be read, so it stays listed until the others are enough.
   std::vector<NodeId> nodes = undamaged_copies(file);
-  if (std::ranges::count(nodes, target_) == 0) nodes.push_back(target_);
-  findings_[{id_of(file), target_}] = {target_incarnation_, calls_.now_us(), true};
+  if (placement_.count_machines(nodes) < placement_.wanted_copies())
+    nodes.assign(file.nodes().begin(), file.nodes().end());
   writer_.set_nodes(id_of(file), nodes);
   on_change_();
   look();
