@@ -23,10 +23,10 @@ void SpanIndex::add(uint64_t member, const LogSpans& spans) {
   }
 }
 
-void SpanIndex::remove(uint64_t member) {
+void SpanIndex::remove(const std::set<uint64_t>& members) {
   for (auto& [table, bounds] : tables_) {
     for (auto bound = bounds.begin(); bound != bounds.end();) {
-      std::erase(bound->second, member);
+      std::erase_if(bound->second, [&](uint64_t member) { return members.contains(member); });
       const bool changes_nothing =
           bound == bounds.begin() ? bound->second.empty() : bound->second == std::prev(bound)->second;
       bound = changes_nothing ? bounds.erase(bound) : std::next(bound);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,8 +17,8 @@ class SpanIndex {
  public:
   // One member's spans may overlap.
   void add(uint64_t member, const LogSpans& spans);
-  // Visits every bound.
-  void remove(uint64_t member);
+  // Visits every bound, once for all of them.
+  void remove(const std::set<uint64_t>& members);
   std::span<const uint64_t> find(uint64_t table, std::string_view line) const;
   bool has_table(uint64_t table) const { return tables_.contains(table); }
 

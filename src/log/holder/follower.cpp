@@ -40,6 +40,8 @@ void LogFollower::await_span(wal::Span span, Done done) {
   begin(std::move(read));
 }
 
+bool LogFollower::wants_lease() const { return reads_ahead_ > kMostAhead / 2; }
+
 void LogFollower::await_end(Done done) { begin({.done = std::move(done)}); }
 
 void LogFollower::await_position(LogPosition committed, Done done) {

@@ -77,7 +77,7 @@ class LogFollower {
   void advance();
   LogPosition lacking(const Waiting& read) const;
   std::optional<Ready> judge(const Waiting& read) const;
-  bool wants_lease() const { return reads_ahead_ > 0; }
+  bool wants_lease() const;
   bool has_lease() const { return calls_.now_us() < lease_end_us_; }
 
   bool enter(uint64_t epoch);

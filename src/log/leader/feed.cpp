@@ -207,16 +207,16 @@ void LogFeed::push_if_due(uint64_t id, Subscriber& subscriber) {
 }
 
 void LogFeed::look() {
-  std::vector<uint64_t> gone;
+  std::set<uint64_t> gone;
   for (auto& [id, subscriber] : subscribers_) {
     push_if_due(id, subscriber);
-    if (!subscriber.is_pushed_to && calls_.now_us() >= subscriber.heard_us + kForgottenUs) gone.push_back(id);
+    if (!subscriber.is_pushed_to && calls_.now_us() >= subscriber.heard_us + kForgottenUs) gone.insert(id);
   }
   for (const uint64_t id : gone) {
     drop_queue(subscribers_.at(id));
     subscribers_.erase(id);
-    index_.remove(id);
   }
+  if (!gone.empty()) index_.remove(gone);
 }
 
 }  // namespace prefixsort

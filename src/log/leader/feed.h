@@ -41,7 +41,6 @@ class LogFeed {
   wal::Reply answer(NodeId node, const wal::Question& question);
   // Call it a few times a second.
   void look();
-  size_t queued_bytes() const { return queued_bytes_; }
 
  private:
   struct Chunk {  // one follower's lines of one post

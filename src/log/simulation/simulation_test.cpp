@@ -137,20 +137,28 @@ class LogTrial {
     }
   }
 
-  // Among five machines or more, one may stay away.
+  void await_copies(uint32_t away) {
+    world().time.run_for(6'000'000);
+    const auto is_away = [&](NodeId id) { return cluster_.nodes[id].machine == away; };
+    for (wal::File file : model().head.files()) {
+      file.mutable_nodes()->erase(std::ranges::remove_if(*file.mutable_nodes(), is_away).begin(),
+                                  file.nodes().end());
+      model().require(cluster_.count_whole_copies(file) >= cluster_.wanted_copies,
+                      "a file that loses a copy gets another");
+    }
+  }
+
+  // Among five machines or more, one may stay away, and two others may then be destroyed at once.
   void calm() {
     world().is_stormy = false;
     world().time.run_for(900'000);
     const uint32_t away = machines_ >= 5 && dice().one_in(2) ? machines_ - 1 : machines_;
     for (NodeId id = 0; id < cluster_.nodes.size(); ++id)
       cluster_.nodes[id].machine == away ? cluster_.kill(id) : cluster_.start(id);
-    world().time.run_for(6'000'000);
-    for (wal::File file : model().head.files()) {
-      const auto is_away = [&](NodeId id) { return cluster_.nodes[id].machine == away; };
-      file.mutable_nodes()->erase(std::ranges::remove_if(*file.mutable_nodes(), is_away).begin(),
-                                  file.nodes().end());
-      model().require(cluster_.count_whole_copies(file) >= cluster_.wanted_copies,
-                      "a file that loses a copy gets another");
+    await_copies(away);
+    if (cluster_.wanted_copies == 3 && dice().one_in(2)) {
+      for (int lost = 0; lost < 2; ++lost) destroy(dice().below(machines_ - 1));
+      await_copies(away);
     }
     for (uint64_t table = 0; table < SimulatedLogCluster::kTables; ++table)
       if (cluster_.limits.log_bytes < 1 << 20) cluster_.flush(table);

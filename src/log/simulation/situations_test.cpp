@@ -176,6 +176,19 @@ TEST_F(LogSituation, AReadWaitsOnlyIfItsOwnSpanHasALineInDoubt) {
   EXPECT_GT(waited_us_, 0);
 }
 
+TEST_F(LogSituation, AFollowerThatTheLeaderHasForgottenCatchesUpFromTheLog) {
+  elect();
+  read();
+  pause(kReader);
+  cluster_.tell_leader_of_nodes();
+  run_for(40'000'000);
+  const LogPosition position = post(1, "a").position;
+  cluster_.world.process(kReader).paused_until_us = 0;
+  const LogPosition through = read().through;
+  EXPECT_EQ(through, position);
+  EXPECT_EQ(cluster_.nodes[kReader].follower->read(LogModel::whole(0), 0, through).next().value().line, "a");
+}
+
 TEST_F(LogSituation, ReadsGoOnWithNoLeaderAndOnlyTheFirstWaitsForIt) {
   elect();
   const LogPosition position = post(1, "a").position;
