@@ -144,8 +144,6 @@ bool LogFollower::enter(uint64_t epoch) {
   head_.Clear();
   reader_.reset();
   is_reading_ = false;
-  for (Waiting& read : waiting_)
-    if (!read.is_named) read.horizon.reset();
   leader_asked_for_ = keepers_asked_for_ = 0;
   return true;
 }

@@ -69,7 +69,7 @@ class LogFollower {
     uint64_t number = 0;  // counts the reads
     int64_t deadline_us = 0;
     std::optional<LogPosition> horizon{};
-    bool is_named = false;  // its horizon is its end, in any epoch
+    bool is_named = false;  // its horizon is also its end
     Done done;
   };
 
