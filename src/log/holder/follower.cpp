@@ -7,10 +7,7 @@ namespace prefixsort {
 namespace {
 
 constexpr int64_t kTickUs = 20'000;
-// The keepers are asked too once the leader has taken twice as long as it did lately, within these bounds. If
-// all followers left a leader that is only busy, each would read the whole log.
-constexpr int64_t kLeastLateUs = 40'000;
-constexpr int64_t kMostLateUs = 1'000'000;
+constexpr int64_t kLeaderLateUs = 40'000;    // then the keepers are asked too
 constexpr int64_t kKeepersLateUs = 200'000;  // then they are asked again
 constexpr int64_t kLeaderRestUs = 200'000;
 constexpr int64_t kPatienceUs = 5'000'000;
@@ -106,9 +103,7 @@ void LogFollower::advance() {
   if (!leader_asked_us_ && now_us >= leader_rests_until_us_ && (is_due || last_unsure > leader_asked_for_))
     ask_leader(awaited);
   const bool is_leader_late =
-      has_leader_failed_ ||
-      (leader_asked_us_ &&
-       now_us - *leader_asked_us_ >= std::clamp(2 * leader_took_us_, kLeastLateUs, kMostLateUs));
+      has_leader_failed_ || (leader_asked_us_ && now_us - *leader_asked_us_ >= kLeaderLateUs);
   const bool awaits_keepers = keepers_asked_us_ && now_us - *keepers_asked_us_ < kKeepersLateUs;
   if (is_leader_late && !awaits_keepers && !waiting_.empty() && waiting_.back().number > keepers_asked_for_)
     ask_keepers();
@@ -220,7 +215,6 @@ void LogFollower::ask_leader(LogPosition awaited) {
       note_failure();
     } else {
       is_subscribed_ = true;
-      leader_took_us_ = std::max(calls_.now_us() - asked_us, leader_took_us_ - (leader_took_us_ / 8));
       has_leader_failed_ = false;
       if (reply.news().grants_lease()) lease_end_us_ = asked_us + kLogLeaseUs;
       set_horizons(last_read, reply.news().horizon());

@@ -111,7 +111,6 @@ class LogFollower {
   bool wants_news_ = false;
   LogPosition awaited_ = 0;                 // as told to the leader
   std::optional<int64_t> leader_asked_us_;  // while a question is open
-  int64_t leader_took_us_ = 0;              // about the longest of its last answers
   bool has_leader_failed_ = false;
   int64_t leader_rests_until_us_ = INT64_MIN;
   bool is_subscribed_ = false;
