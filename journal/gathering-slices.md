@@ -77,7 +77,7 @@ At 100 Mbit/s among 12 nodes the window was already right. With 5 GB of CDX line
 |---|---|
 | Gathering, with the leader of 0.9.0 (3d4497a9, "Gather slices for all open ranges without a worker") | 12 nodes, CDX lines: 6.72 to 6.40 s. Its main gain needs the leader to plan early and hand out more ranges |
 | Small pieces on thin links | 1.48 to 1.24 times the limit, with gathering |
-| Jobs take turns at the window | A job of 20,000 lines beside that first night: 13.1 to 8.2 s, and 8.5 with 0.9.0. Its range now takes 0.9 s; where the rest goes was not found |
+| Jobs take turns at the window | A job of 20,000 lines beside that first night: 13.1 to 8.2 s, and 8.5 with 0.9.0. Its range now takes 0.9 s. The rest seems to be round trips through full queues: such a job takes 1.9 s to start |
 | Kept packets are cut to the size of a spill chunk | Not timed, as it needs hundreds of origins. By the limits' arithmetic, a range at full size needed 97 MB to merge packed, had 50, and could borrow none while the sort ran, so it was unpacked in full. It now needs 32 |
 | Control traffic and look-ups pass keys at a full send window | Not timed. It matters only on a node whose own link is the slowest, where a reply of over one packet waited a turn of all peers |
 

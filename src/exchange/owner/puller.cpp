@@ -68,7 +68,8 @@ void Puller::ask(Pull& pull, uint64_t source, NodeId origin, int kind) {
   const int64_t now_ms = steady_ms();
   origins_.resize(std::max<size_t>(origins_.size(), origin + 1));
   pull.queue_[{place_of(origin), source}] = kind;
-  if (origin == self_ && origins_[origin].due_ms <= now_ms) start(pull, source, origin, now_ms);
+  if (origin == self_ && origins_[origin].due_ms <= now_ms && pull.has_room())
+    start(pull, source, origin, now_ms);
 }
 
 // A job's nth pull goes after its earlier ones, and before any other job's nth.

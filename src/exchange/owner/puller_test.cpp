@@ -21,10 +21,11 @@ class OneStep : public Puller::Pull {
     puller_.leave(*this);
   }
 
-  bool has_room() const override { return true; }
+  bool has_room() const override { return !is_full; }
   Charge charge_of(size_t /*position*/) const override { return {1, Counter::kSort}; }
   bool pay(size_t /*position*/, const Puller::Way& /*way*/, pb::SliceCall& call) override {
     call.add_slices()->set_range(range_);
+    ++requests;
     return true;
   }
   void settle(size_t position, const Puller::Result& result) override {
@@ -38,6 +39,8 @@ class OneStep : public Puller::Pull {
   }
   bool gives_up(size_t /*position*/) override { return false; }
 
+  bool is_full = false;
+  int requests = 0;
   std::atomic<int> answers = 0;
   std::atomic<uint64_t> wire_bytes = 0;
 
@@ -163,6 +166,19 @@ TEST_F(PullerTest, JobsTakeTurnsWhicheverCameFirst) {
   ASSERT_TRUE(answers_reach(8));
   const std::lock_guard lock(origins_[0].mutex);
   EXPECT_EQ(origins_[0].ranges, std::vector<uint32_t>({7, 4, 0, 5, 1, 2, 3, 6}));
+}
+
+// Each packet's successor is asked for at once, so nothing else keeps a long slice out of memory.
+TEST_F(PullerTest, ACallToThisNodeWaitsForRoomToo) {
+  const auto lock = puller_->lock();
+  OneStep& pull = pulls_.emplace_back(*puller_, 0);
+  pull.is_full = true;
+  puller_->ask(pull, 0, 0, 0);
+  puller_->pump();
+  EXPECT_EQ(pull.requests, 0);
+  pull.is_full = false;
+  puller_->pump();
+  EXPECT_EQ(pull.requests, 1);
 }
 
 TEST_F(PullerTest, RequestsBeyondTheCreditGoAgain) {

@@ -198,9 +198,9 @@ void RemoteSlices::settle(uint64_t source, const Puller::Result& result) {
     const bool awaits_asks = turn.request.step() == pb::SliceRequest::ASKS;
     const bool copies = turn.copies;
     turns_.erase(source);
+    gathering_->answer_bytes += result.reply->packet().size();
     // The link does not wait for the thread, which may be one of low priority.
     if (result.reply->more()) begin_turn(source, {}, copies);
-    gathering_->answer_bytes += result.reply->packet().size();
     answers_.push_back({source, {.reply = std::move(*result.reply)}});
     // Other answers keep until the thread next wakes, which saves two switches for each.
     if (awaits_asks || turns_.empty() || gathering_->answer_bytes > 2 * longest_reply_bytes_)
