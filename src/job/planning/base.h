@@ -29,6 +29,13 @@ struct Base {
   // Whether every range is known to be on two machines. It takes no pass over them.
   std::function<bool()> is_mirrored = [] { return false; };
   mutable std::optional<pb::Plan> loaded_plan{};
+  // For each gap that waits for a repair: the last of its ranges that had one copy, and when to look at all
+  // again.
+  struct Holdup {
+    uint32_t range = 0;
+    int64_t until_ms = 0;
+  };
+  std::map<uint32_t, Holdup> holdups{};
 
   // With a range for each of the version's. A merge of few keys never asks for it.
   const pb::Plan& plan() const { return loaded_plan ? *loaded_plan : loaded_plan.emplace(load_plan()); }

@@ -159,11 +159,16 @@ std::vector<uint32_t> Scheduler::ranges_kept_by(uint32_t gap) const {
 void Scheduler::review_gap(uint32_t number) {
   Range& gap = ranges_[number];
   invariant(job_.base.has_value(), "a gap has ranges of the base");
-  bool safe = true;
-  gaps_away_.erase(number);
-  for (const uint32_t at : job_.base->is_mirrored() ? std::vector<uint32_t>() : ranges_kept_by(number)) {
+  // Each copy of a repair wakes the leader, and a pass at each would slow the repair that the job waits for.
+  Base::Holdup& holdup = job_.base->holdups[number];
+  bool safe = job_.now_ms() >= holdup.until_ms || job_.base->may_share(holdup.range, job_.world);
+  if (safe) gaps_away_.erase(number);
+  const std::vector<uint32_t> kept =
+      !safe || job_.base->is_mirrored() ? std::vector<uint32_t>() : ranges_kept_by(number);
+  for (const uint32_t at : kept) {
     if (job_.base->may_share(at, job_.world)) continue;
     safe = false;
+    holdup = {at, job_.now_ms() + (std::ssize(kept) / 16)};
     if (job_.base->first_holder(at, job_.world) != kNoNode) continue;
     gaps_away_.insert(number);
     fail_if_base_is_lost(at);
