@@ -358,7 +358,7 @@ One entry each, fixed or open, since 0.6.0, by cause (model-labelled). [What the
 - [A node that cannot dial out holds up a job with removals](node-without-dialling-holds-removals.md)
 - [Other tables' copies stopped posts](other-tables-copies-stop-posts.md)
 - [Other tables' posts failed a waiting append](other-tables-posts-fail-waiting-append.md)
-- [Other tables' repairs stop posts](other-tables-repair-stops-posts.md)
+- [Other tables' repairs stopped posts](other-tables-repair-stops-posts.md)
 - [A pause of two other nodes fails the drain of a healthy one](pause-of-others-fails-drain.md)
 - [A paused node stopped a table's posts for a minute](paused-gateway-stops-posts-for-a-minute.md)
 - [A paused holder of a `--remove` list stalled the job](paused-holder-stalls-removal-list.md)

@@ -8,7 +8,6 @@ Found by a tester, a model. **It is open.**
 While any range has one copy, no new version can keep that promise.
 
 **Fix.** None. Sharing ranges that have one copy was built, and [undone](append-commits-beside-single-copies.md): one more loss made a version unreadable that had just been confirmed. A fault may cost time, so the promise won.
-[Other tables' repairs](other-tables-repair-stops-posts.md) make the wait longer.
 To have both, a post would have to be confirmed once two machines have its lines, with no version of its own, and readers would have to merge such lines in. That was not tried.
 
 **Test.** The case `site-post-waits-for-whole-repair`, which is expected to fail. The tester's first post of one line was left out of its set-up, since that one now waits as well.

@@ -16,13 +16,18 @@ OutgoingFile::~OutgoingFile() {
 // time hides a link's first burst.
 uint64_t OutgoingFile::window_bytes() const {
   const auto elapsed_ms = static_cast<uint64_t>(steady_ms() - started_ms_) + 10;
-  return std::clamp(8 * delivered_bytes_ / elapsed_ms, 2 * page_bytes_, 8 * page_bytes_);
+  const uint64_t bytes = std::clamp(8 * delivered_bytes_ / elapsed_ms, 2 * page_bytes_, 8 * page_bytes_);
+  constexpr uint64_t kYieldingMs = 100;
+  constexpr uint64_t kLeastBytes = 16 << 10;
+  return yields_ ? std::min(bytes, std::max(kLeastBytes, kYieldingMs * delivered_bytes_ / elapsed_ms))
+                 : bytes;
 }
 
 void OutgoingFile::send_between(const auto& file, uint64_t begin, uint64_t end) {
   for (uint64_t bytes = 0; begin < end; begin += bytes) {
-    const bool is_thin = window_bytes() == 2 * page_bytes_;
-    bytes = std::min({is_thin ? thin_page_bytes_ : UINT64_MAX, page_bytes_, end - begin});
+    const uint64_t window = window_bytes();
+    const bool is_thin = window <= 2 * page_bytes_;
+    bytes = std::min({is_thin ? thin_page_bytes_ : UINT64_MAX, page_bytes_, window / 2, end - begin});
     std::string page(bytes, '\0');
     file.read_at(begin, page.data(), page.size());
     send(size_ + begin, std::move(page));

@@ -24,6 +24,9 @@ class OutgoingFile {
   uint64_t id() const { return id_; }
   // For a caller that knows what suits the link.
   void limit_pages(uint64_t bytes) { thin_page_bytes_ = page_bytes_ = std::min(page_bytes_, bytes); }
+  // For a copy that may take hours. It keeps so little on its way that other calls do not wait long behind
+  // it.
+  void yield_link() { yields_ = true; }
 
   void append_file(const File& file);
   // Its model is sent only if the target lacks it.
@@ -51,6 +54,7 @@ class OutgoingFile {
   uint64_t size_ = 0;
   uint64_t open_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
+  bool yields_ = false;
   bool is_whole_ = false;
   bool lacks_model_ = false;
 };

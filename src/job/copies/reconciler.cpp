@@ -19,10 +19,12 @@ bool has(const std::vector<NodeId>& nodes, NodeId node) { return std::ranges::co
 
 }  // namespace
 
-Reconciler::Reconciler(const World& world, const FileIndex& index, size_t copies,
-                       std::function<void()> follow_nodes)
-    : world_(world), index_(index), copies_(copies), follow_nodes_(std::move(follow_nodes)) {
+Reconciler::Reconciler(Commons& commons, size_t copies) : commons_(commons), copies_(copies) {
   invariant(copies >= 2, "a commit is on two machines");
+}
+
+Reconciler::~Reconciler() {
+  for (const auto& [sender, lane] : lanes_) commons_.repairs[sender] -= lane.repairs;
 }
 
 // ---- What there is ----
@@ -53,6 +55,7 @@ void Reconciler::set_effort(KeptVersion& version, Effort effort, size_t rank, bo
 void Reconciler::set_users(Users users) {
   if (users == users_) return;
   users_ = std::move(users);
+  for (const NodeId sender : lanes_ | std::views::keys) to_visit_.insert(sender);
   to_review_.insert(to_review_.end(), moving_.begin(), moving_.end());
 }
 
@@ -64,7 +67,7 @@ void Reconciler::note_change(const FileKey& file, bool is_gone) {
   }
   if (is_copy && is_live(file)) return;
   KeptVersion* own = find_version(std::get<0>(file));
-  if (own == nullptr) return;
+  if (own == nullptr || (own->subject().is_upload && kind != pb::KIND_CHUNK)) return;
   has_stale_flaws_ |= kind == pb::KIND_SOURCE && !own->flaws().empty();
   if (!is_gone) own->is_untidy = own->has_leftovers = true;
 }
@@ -76,7 +79,7 @@ void Reconciler::note_nodes(bool has_new_layout) {
 }
 
 void Reconciler::catch_up() {
-  follow_nodes_();
+  commons_.follow_nodes();
   if (std::exchange(has_stale_ranks_, false)) ranges_.sort();
   if (std::exchange(has_stale_flaws_, false)) ranges_.touch_flaws();
   std::ranges::copy(ranges_.regrade(copies_), std::back_inserter(to_review_));
@@ -152,9 +155,6 @@ std::vector<Reconciler::Order> Reconciler::advance() {
   for (KeptVersion* version : versions()) {
     version->is_untidy |= has_news && (version->has_leftovers || !version->surplus().empty());
     is_tidy &= !version->is_untidy || version->effort == Effort::kNone;
-    // Only an open job follows these.
-    if (version->effort != Effort::kNone && version->subject().is_table())
-      version->own_files().changed_ranges = {};
   }
   if (is_tidy && copying_ == 0 && moving_.empty() && !checks_.are_due()) checks_.forget();
   KeptVersion* payer = find_version(checks_payer_);
@@ -209,6 +209,16 @@ void Reconciler::end_work(RangeId range) {
   if (work.move) work.move->ended(work.move->has_failed);
 }
 
+// The repairs of all tables share a node's slots, so that it has threads and link left for a table that a job
+// is waiting for. Such a one has slots of its own.
+bool Reconciler::has_room(NodeId sender, Urgency urgency, uint64_t bytes) const {
+  const Lane& lane = lanes_.at(sender);
+  const bool shares = users_ == Users() && urgency != Urgency::kRebuild;
+  const unsigned taken = lane.running + (shares ? commons_.repairs[sender] - lane.repairs : 0);
+  const unsigned extra_slots = lane.running_bytes + bytes <= kMostBytesInExtraSlots ? lane.extra_slots : 0;
+  return taken < kSlots + extra_slots + (urgency == Urgency::kHurried ? 1 : 0);
+}
+
 void Reconciler::visit(NodeId sender, std::vector<Order>& orders) {
   if (!picker_) picker_.emplace(world_);
   picker_->update();
@@ -222,8 +232,7 @@ void Reconciler::visit(NodeId sender, std::vector<Order>& orders) {
       continue;
     }
     const uint64_t bytes = index_.bytes_of_copy(sender, to_name(need->item.file()));
-    const unsigned extra_slots = lane.running_bytes + bytes <= kMostBytesInExtraSlots ? lane.extra_slots : 0;
-    if (lane.running >= kSlots + extra_slots + (urgency == Urgency::kHurried ? 1 : 0)) return;
+    if (!has_room(sender, urgency, bytes)) break;
     // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
     if (!picker_->rested(sender) || (rebuilding_ > 0 && urgency != Urgency::kRebuild)) break;
     std::optional<NodeCommand> command = remedy(range, *need, state);
@@ -231,7 +240,8 @@ void Reconciler::visit(NodeId sender, std::vector<Order>& orders) {
     start(range, *need, sender, bytes, *command);
     orders.push_back({need->item.version->job(), std::move(*command)});
   }
-  if (!lane.queue.empty()) to_visit_.insert(sender);
+  // The end of a task of its own brings the next visit, unless slots are free before.
+  if (!lane.queue.empty() && lane.running < kSlots) to_visit_.insert(sender);
 }
 
 std::optional<NodeCommand> Reconciler::remedy(RangeId range, const Need& need, const Assessment& state) {
@@ -289,23 +299,27 @@ void Reconciler::carry(Work& work, NodeCommand& command) {
   const pb::FileName name = command.request.copy_file().name();
   if (name.kind() == pb::KIND_SEGMENT && std::ranges::count(work.carried, to_key(name)) == 0)
     carried_.insert(work.carried.emplace_back(to_key(name)));
-  // The target reads its copy back from its disk, with the layers below. The sender may have read only its
-  // cache.
-  command.settled = [=, this, target = command.target, began = world_.version,
+  // The target reads its copy back from its disk, with the layers below, and a segment's sender checks its
+  // own.
+  command.settled = [=, this, sender = command.node, target = command.target, began = world_.version,
                      settled = std::move(command.settled)](const Outcome& outcome) {
     if (!outcome.error) checks_.note_sound(target, name, began);
+    if (!outcome.error && name.kind() == pb::KIND_SEGMENT) checks_.note_sound(sender, name, began);
     settled(outcome);
   };
 }
 
 void Reconciler::start(RangeId range, const Need& need, NodeId sender, uint64_t bytes, NodeCommand& command) {
-  const auto count = [=, this, job = need.item.version->job(), is_rebuild = need.urgency == Urgency::kRebuild,
+  const auto count = [=, this, job = need.item.version->job(), urgency = need.urgency,
                       target = command.target](int step) {
     copying_ += step;
-    rebuilding_ += is_rebuild ? step : 0;
+    rebuilding_ += urgency == Urgency::kRebuild ? step : 0;
     incoming_[target] += step;
-    lanes_.at(sender).running += step;
-    lanes_.at(sender).running_bytes += step * bytes;
+    Lane& lane = lanes_.at(sender);
+    lane.running += step;
+    lane.running_bytes += step * bytes;
+    for (unsigned* repairs : {&lane.repairs, &commons_.repairs[sender]})
+      *repairs += urgency <= Urgency::kExposed ? step : 0;
     if (KeptVersion* payer = find_version(job)) payer->copying = std::max<int>(0, payer->copying + step);
   };
   count(1);

@@ -27,8 +27,18 @@ class Reconciler {
     bool operator==(const Users&) const = default;
   };
 
-  // `follow_nodes` must pass on all changes of nodes that are news.
-  Reconciler(const World& world, const FileIndex& index, size_t copies, std::function<void()> follow_nodes);
+  // What all tables have in common.
+  struct Commons {
+    const World& world;
+    const FileIndex& index;
+    std::function<void()> follow_nodes;    // passes on all changes of nodes that are news
+    std::map<NodeId, unsigned> repairs{};  // that each node is running
+  };
+
+  Reconciler(Commons& commons, size_t copies);
+  Reconciler(const Reconciler&) = delete;
+  Reconciler& operator=(const Reconciler&) = delete;
+  ~Reconciler();
 
   KeptVersion& add(StoredVersion subject, JobFiles& files);
   // Returns the files that are no longer live.
@@ -90,6 +100,7 @@ class Reconciler {
   struct Lane {
     std::set<Place> queue;
     unsigned running = 0;
+    unsigned repairs = 0;  // among those
     uint64_t running_bytes = 0;
     unsigned extra_slots = 0;
   };
@@ -120,6 +131,7 @@ class Reconciler {
   void review(RangeId range, std::vector<Order>& orders);
   void dequeue(Work& work);
   void end_work(RangeId range);
+  bool has_room(NodeId sender, Urgency urgency, uint64_t bytes) const;
   void visit(NodeId sender, std::vector<Order>& orders);
   std::optional<NodeCommand> remedy(RangeId range, const Need& need, const Assessment& state);
   NodeId choose_target(RangeId range, const Need& need, NodeId from);
@@ -131,10 +143,10 @@ class Reconciler {
   bool is_moved(const Move& move, const Item& item) const;
   void advance_move(RangeId range, Work& work, std::vector<Order>& orders);
 
-  const World& world_;
-  const FileIndex& index_;
+  Commons& commons_;
+  const World& world_ = commons_.world;
+  const FileIndex& index_ = commons_.index;
   const size_t copies_;
-  const std::function<void()> follow_nodes_;
   LiveRanges ranges_;
   Users users_;
   bool has_stale_flaws_ = false;  // a spread range rests on every origin

@@ -57,6 +57,28 @@ TEST(Reconciler, VersionsShareTheirCopiesAndAHurriedOneGoesBesideThem) {
   EXPECT_EQ(ranges_in_work(cluster), (Ids{0, 1, 2, 4}));
 }
 
+TEST(Reconciler, TablesShareANodesSlotsButForOneThatAJobWaitsFor) {
+  TestCopies cluster;
+  cluster.set_nodes(8);
+  cluster.holds = [](const NodeCommand&) { return true; };
+  std::vector<KeptVersion*> tables;
+  for (uint64_t job = 1; job <= 4; ++job) {
+    std::vector<pb::FileName> segments;
+    for (size_t range = 0; range < 8; ++range)
+      cluster.store(0, segments.emplace_back(segment(job, range)), kMiB);
+    tables.push_back(&cluster.add_version(std::to_string(job), job, segments));
+  }
+  const auto copies_of = [&](uint64_t job) {
+    return std::ranges::count(cluster.orders, job, &Reconciler::Order::job);
+  };
+  cluster.step();
+  EXPECT_EQ((std::vector{copies_of(1), copies_of(2), copies_of(3), copies_of(4)}),
+            (std::vector<int64_t>{3, 0, 0, 0}));
+  tables[3]->table().set_users({.live_edits = {9}});
+  cluster.step();
+  EXPECT_EQ(copies_of(4), 3);
+}
+
 TEST(Reconciler, ACopyOutlastsItsVersionSoThatOnlyTheDeltaFollows) {
   TestCopies cluster;
   cluster.set_nodes(8);

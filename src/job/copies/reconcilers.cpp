@@ -16,7 +16,7 @@ KeptVersion& Reconcilers::add(StoredVersion subject) {
   const uint64_t job = subject.record.id();
   std::shared_ptr<Reconciler>& table =
       subject.is_table() ? tables_[subject.record.spec().table()] : loads_[job];
-  if (!table) table = std::make_shared<Reconciler>(world_, index_, copies_, [this] { follow_nodes(); });
+  if (!table) table = std::make_shared<Reconciler>(commons_, copies_);
   KeptVersion& version = table->add(std::move(subject), index_.of_job(job));
   for (const uint64_t maker : version.subject().files | std::views::keys) {
     if (version.subject().is_table()) by_maker_[maker] = table;

@@ -36,6 +36,7 @@ class Reconcilers {
   FileIndex& index_;
   const size_t copies_;
   const std::function<void(const FileKey&)> loosened_;
+  Reconciler::Commons commons_{world_, index_, [this] { follow_nodes(); }};
   std::map<std::string, std::shared_ptr<Reconciler>> tables_;
   std::map<uint64_t, std::shared_ptr<Reconciler>> loads_;             // by job, with the uploads
   std::unordered_map<uint64_t, std::weak_ptr<Reconciler>> by_maker_;  // of segments

@@ -171,18 +171,27 @@ TEST_F(SpreadCopyTest, AWaitEndsHoweverLongEachRefusalTakes) {
   EXPECT_EQ(kept_->refusal().error(), "no room");
 }
 
-TEST_F(SpreadCopyTest, TheSpreadCopyStaysUntilTheMirrorsSenderHasReadItsDisk) {
+TEST_F(SpreadCopyTest, ItGoesAtOnceAfterACopyThatBothEndsHaveRead) {
   for (const NodeCommand& copy : advance(Effort::kWhole)) {
+    ASSERT_EQ(copy.counter, Counter::kMirror);  // which has the sender check its file
     ASSERT_TRUE(obey(copy));
     copy.settled({});
   }
+  EXPECT_FALSE(take_garbage().empty());
+}
+
+TEST_F(SpreadCopyTest, OtherwiseItStaysUntilBothHoldersHaveReadTheirDisks) {
+  index_.add(4, segment_);
   ASSERT_TRUE(kept_->mirrored());
   EXPECT_TRUE(take_garbage().empty());
   const std::vector<NodeCommand> checks = advance(Effort::kWhole);
-  ASSERT_EQ(checks.size(), 1);
-  EXPECT_EQ(checks[0].node, kOwner);
-  checks[0].settled({});
-  advance(Effort::kWhole);
+  ASSERT_EQ(checks.size(), 2);
+  for (const NodeCommand& check : checks) {
+    EXPECT_TRUE(take_garbage().empty());
+    check.settled({});
+    world_.now_ms += 2000;
+    advance(Effort::kWhole);
+  }
   EXPECT_FALSE(take_garbage().empty());
 }
 

@@ -118,7 +118,7 @@ class TestCopies {
     const pb::FileName& name = command.request.copy_file().name();
     if (!index.files(command.node).contains(to_key(name))) return {Error(Fault::kMissing, "it is gone")};
     send(command.node, command.target, name);
-    read_.emplace(command.target, to_key(name));
+    for (const NodeId node : {command.node, command.target}) read_.emplace(node, to_key(name));
     return {};
   }
   void send(NodeId from, NodeId to, const pb::FileName& name) {

@@ -37,6 +37,7 @@ pb::Receipt copy_file(NodeContext& node, Charge charge, const pb::CopyFile& comm
     if (target) target->check();
   };
   OutgoingFile upload(node.network, command.target(), charge, check, command.patience_ms());
+  if (command.is_repair()) upload.yield_link();
   if (command.name().kind() == pb::KIND_CHUNK) {
     upload.append_file(node.store.open(command.name()));
     return upload.seal(command.name());
@@ -127,7 +128,8 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
                              const Task& task) {
   if (command.has_digest()) node.store.claim(command.name(), command.digest());
-  // A mirror reads the file in any case, and a merge need not read one that has a check on record.
+  // A mirror reads the file in any case, and a merge need not read one that has a check on record. The
+  // reconciler counts on this check, and may delete other copies after it.
   if (command.has_digest() || charge.counter == Counter::kMirror) node.store.check(command.name());
   const auto copy = node.store.info(command.name()).segment().has_parent() ? copy_delta : copy_file;
   // The target checks what it gets, so the damage that it finds may be here.
