@@ -46,6 +46,7 @@ class LeaderEnv {
   std::vector<uint64_t> long_absent;           // as the last leader said, ascending
   std::shared_ptr<const ClusterFile> cluster;  // replaced only between two steps of the leader
   std::string catalog_lineage;                 // see Catalog::Term::lineage
+  size_t wanted_copies = 2;  // of every table and dataset. Only the simulation asks for more so far
   // Tests also cut ranges that the planner never would.
   std::function<decltype(make_plan)> planner = make_plan;
 };

@@ -173,6 +173,7 @@ void SimulatedCluster::elect(NodeId node) {
   env_ = std::make_unique<Env>(*this);
   env_->self = node;
   env_->cluster = file_;
+  env_->wanted_copies = wanted_copies_;
   env_->planner = hooks_.planner;
   if (last_leader_ != kNoNode && !nodes_[last_leader_].answers()) env_->silent_leader = last_leader_;
   env_->log("elected", "n{} leads, in epoch {}", node, epoch_);

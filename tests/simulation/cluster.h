@@ -50,6 +50,8 @@ class SimulatedCluster {
   void break_connections(NodeId node, int64_t duration_ms);
   // Each message takes up to this much longer, so that they overtake each other.
   void set_jitter(int64_t jitter_ms) { jitter_ms_ = jitter_ms; }
+  // From the next election on.
+  void want_copies(size_t copies) { wanted_copies_ = copies; }
   void set_strain(const Strain& strain);
 
   // As a client: asks whoever leads, until there is an answer.
@@ -112,6 +114,7 @@ class SimulatedCluster {
   std::mutex records_mutex_;
   std::optional<Records> records_;  // made from that when asked for
   std::optional<bool> failing_write_;
+  size_t wanted_copies_ = 2;
   int64_t jitter_ms_ = 0;
   bool loses_heartbeats_ = false;
   std::vector<size_t> ticks_to_heartbeat_ = std::vector<size_t>(nodes_.size());  // by node

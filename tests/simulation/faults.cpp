@@ -47,8 +47,6 @@ void RandomFaults::strike(bool kills) {
 }
 
 std::string_view RandomFaults::strike_storage() {
-  // Rot just after a check can fool anyone.
-  constexpr int64_t kUnreadMs = 10'000;
   const uint64_t kind = time_.below(5);
   if (kind == 0) {
     heal_later(cluster_.back_up_etcd());
@@ -69,6 +67,14 @@ std::string_view RandomFaults::strike_storage() {
     return "keepers gone back";
   }
   if (kind == 1) cut_power(node);
+  return rot();
+}
+
+std::string_view RandomFaults::rot() {
+  // Rot just after a check can fool anyone.
+  constexpr int64_t kUnreadMs = 10'000;
+  const auto node = static_cast<NodeId>(unlucky_machine_);
+  auto& disk = dynamic_cast<RealDisk&>(nodes_[node].disk);
   bool has_rotted = false;
   for (uint64_t left = 1 + time_.below(6); left > 0; --left)
     has_rotted |= disk.rot(nodes_[node].alive ? kUnreadMs : 0);

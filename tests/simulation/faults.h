@@ -18,6 +18,7 @@ class RandomFaults {
   // Those that take the real store and keepers: rot, and keepers or an etcd that lose writes. Returns which
   // it was, or nothing if it found nothing to strike.
   std::string_view strike_storage();
+  std::string_view rot();
   bool healed() const { return open_faults_ == 0; }
   NodeId drained() const { return drained_; }
   NodeId any_node() { return static_cast<NodeId>(time_.below(nodes_.size())); }

@@ -99,12 +99,22 @@ std::vector<uint32_t> SurvivalJudge::fatal_losses(Disks& disks, const FileKey& s
   return fatal;
 }
 
-std::string SurvivalJudge::harm_of(const std::function<void()>& order,
-                                   const std::vector<FileKey>& segments) const {
+std::string SurvivalJudge::harm_of(const std::function<void()>& order, const std::vector<FileKey>& segments,
+                                   size_t copies) const {
   Disks before = disks(true);
   order();
   Disks after = disks(true);
+  const auto count_copies = [&](const Disks& all, const FileKey& segment) {
+    std::set<uint32_t> machines;
+    for (const auto& [node, disk] : all) {
+      if (disk.contains(segment)) machines.insert(nodes_.machine_of(node));
+    }
+    return std::min(copies, machines.size());
+  };
   for (const FileKey& segment : segments) {
+    if (const size_t left = copies > 2 ? count_copies(after, segment) : 0;
+        left >= 2 && left < count_copies(before, segment))
+      return fmt::format("segment {:x} is left with {} copies", std::get<2>(segment), left);
     std::vector<uint32_t> fatal = fatal_losses(after, segment);
     if (fatal.empty()) continue;
     for (const uint32_t machine : fatal_losses(before, segment)) std::erase(fatal, machine);

@@ -24,7 +24,8 @@ class SurvivalJudge {
   std::vector<FileKey> segments_of(uint64_t job) const;
   // Carries out the order, and names a segment that it has made less safe. Nothing if there is none.
   // Rotten copies do not count here, whether or not a node has found that out.
-  std::string harm_of(const std::function<void()>& order, const std::vector<FileKey>& segments) const;
+  std::string harm_of(const std::function<void()>& order, const std::vector<FileKey>& segments,
+                      size_t copies = 2) const;
   bool survives_any_one_loss(uint64_t job) const;
   // How many machines have the segment, whatever the leader knows.
   size_t machines_with(const FileKey& segment) const;

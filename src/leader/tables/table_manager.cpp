@@ -15,7 +15,6 @@ namespace {
 
 constexpr size_t kReportsKept = 256;
 constexpr int64_t kLongestRestMs = 2'000;  // a pass may have waited for the catalogue
-constexpr size_t kWantedCopies = 2;
 
 pb::MirrorState mirror_state_at_commit(const pb::JobRecord& job) {
   if (job.spec().mirror() == pb::MIRROR_BEFORE_COMMIT || job.base_job() != 0) return pb::MIRROR_STATE_DONE;
@@ -62,7 +61,7 @@ bool may_rest_on(const pb::JobRecord& version, const pb::JobRecord& other) {
 // Pins live in the leader's memory, so a new leader gives all loaders time to renew theirs.
 TableManager::TableManager(LeaderContext& context)
     : context_(context),
-      reconcilers_(context.world, context.files, kWantedCopies,
+      reconcilers_(context.world, context.files, context.host.wanted_copies,
                    std::bind_front(&TableManager::note_loose, this)) {
   for (const auto& [job, record] : context.records.jobs()) {
     if (record.state() == pb::JOB_LOADING) pin(job);
