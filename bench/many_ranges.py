@@ -100,7 +100,8 @@ class Table:
         """What ten neighbouring ranges share."""
         runs = zip(self.sample, self.sample[10:], strict=False)
         shared = [os.path.commonprefix(ends) for ends in runs]
-        prefix = sorted({text for text in shared if len(text) > 30})[number * 7]
+        prefixes = sorted(set(shared), key=lambda text: (-len(text), text))
+        prefix = prefixes[number * len(prefixes) // 200]
         return self.take_away(["--prefix", prefix], "--remove-prefix", prefix)
 
     def night(self, number: int) -> list[float]:

@@ -5,6 +5,7 @@ import random
 import pytest
 from placed_input import check_answer, report_of
 from sorted_keys import as_lines, job_of, read, submit
+from test_sifted_nights import StayingNights, links
 
 RANGES = 300
 
@@ -74,6 +75,27 @@ def test_a_range_that_outgrows_the_others_is_split_by_itself(table):
     assert report["ranges"] > table.ranges
     assert len(list(table.cluster.folder.glob(f"n*/data/{report['job']}/*"))) < 20
     table.merge([b"4/4/4/8", b"6"], [keys[0]])
+
+
+def owners(report):
+    return sum(node["phases"]["ranges"] is not None for node in report["per_node"])
+
+
+def test_many_keys_that_lie_together_run_only_their_ranges(table):
+    report, _ = table.merge([b"4/4/4/4/4/4/%d" % number for number in range(2 * RANGES)])
+    assert owners(report) == 1
+
+
+def test_a_small_local_merge_runs_one_range_and_keeps_the_hashes(make_cluster, tmp_path):
+    keys = links(40_000)
+    (tmp_path / "splitters").write_bytes(as_lines(sorted(keys)[::2000]))
+    nights = StayingNights(make_cluster(env={"PREFIXSORT_SPLITTERS": str(tmp_path / "splitters")}), "t")
+    nights.rewrite(keys)
+    nights.write("merged", merged := links(1, seed=2))
+    assert owners(nights.run("merge", nights.words("local", "merged"), keys + merged)) == 1
+    for path in nights.folder.glob("*.merged"):
+        path.unlink()
+    assert nights.expect("", nights.changed(3))["changed"]["removed"] > 300
 
 
 def test_any_small_change_gives_the_keys_and_d_of_a_first_night(table):

@@ -24,6 +24,22 @@ class Changes {
     added.weight += key.count;
   }
 
+  // Returns false if the sources reach most ranges, which is the usual night.
+  bool add_extents(const SourceSet& source_set) {
+    std::map<uint32_t, uint32_t> lasts;  // by the first range
+    for (const SourceSet::Extent& extent : source_set.extents) {
+      uint32_t& last = lasts[range_of(extent.first)];
+      last = std::max(last, last_range_with(extent.last));
+    }
+    for (uint32_t range = 0; const auto& [first, last] : lasts) {
+      for (range = std::max(range, first); range <= last; ++range) {
+        touched[range];
+        if (2 * touched.size() > base_.items()) return false;
+      }
+    }
+    return true;
+  }
+
   // A list with CRs or byte order marks fails the job if the table has its keys without them, so the ranges
   // of those must look too. See delta/removals.h.
   void remove(std::string_view key) {
@@ -33,8 +49,7 @@ class Changes {
 
   void remove_prefix(std::string_view prefix) {
     const uint32_t first = range_of(prefix);
-    const auto last = static_cast<uint32_t>(base_.splitters.count_while(
-        [&](std::string_view bound) { return bound.substr(0, prefix.size()) <= prefix; }));
+    const uint32_t last = last_range_with(prefix);
     touch_if_filled(first);
     touch_if_filled(last);
     // They come in order, and one lies within the one before it or after that.
@@ -61,6 +76,10 @@ class Changes {
     return static_cast<uint32_t>(
         base_.splitters.count_while([&](std::string_view bound) { return bound <= key; }));
   }
+  uint32_t last_range_with(std::string_view prefix) const {
+    return static_cast<uint32_t>(base_.splitters.count_while(
+        [&](std::string_view bound) { return bound.substr(0, prefix.size()) <= prefix; }));
+  }
   void touch_if_filled(uint32_t range) {
     if (base_.range(range).parts() > 0) touched[range];
   }
@@ -75,12 +94,15 @@ class Changes {
   size_t next_covered_ = 0;
 };
 
-Changes find_changes(const Night& night, const RemovedKeys& removed, bool unique) {
+std::optional<Changes> find_changes(const Night& night, const RemovedKeys* removed, bool unique) {
   const StoredVersion& base = night.base.version;
   Changes changes(base);
+  if (removed == nullptr && !changes.add_extents(night.source_set)) return std::nullopt;
   for (KeyList::Cursor key(night.sample); key.next();) changes.add(key.entry());
-  for (KeyList::Cursor key(removed.keys); key.next();) changes.remove(key.entry().key);
-  for (KeyList::Cursor prefix(removed.prefixes); prefix.next();) changes.remove_prefix(prefix.entry().key);
+  if (removed != nullptr) {
+    for (KeyList::Cursor key(removed->keys); key.next();) changes.remove(key.entry().key);
+    for (KeyList::Cursor prefix(removed->prefixes); prefix.next();) changes.remove_prefix(prefix.entry().key);
+  }
   const auto cannot_stay = [&](const LineSums& sums) {
     return sums.lacking_prefixes > 0 || (unique && sums.distinct_keys != sums.kept.keys);
   };
@@ -194,18 +216,18 @@ class GapPlanner {
 
 }  // namespace
 
-std::optional<GapPlan> plan_gaps(const Night& night, const RemovedKeys& removed, const pb::JobRecord& job,
+std::optional<GapPlan> plan_gaps(const Night& night, const RemovedKeys* removed, const pb::JobRecord& job,
                                  ClusterShape cluster, const Sizing& sizing) {
   const StoredVersion& base = night.base.version;
   if (job.spec().layout().part_bytes() != base.record.spec().layout().part_bytes()) return std::nullopt;
-  const Changes changes = find_changes(night, removed, job.spec().layout().unique());
-  if (changes.touched.size() == base.items()) return std::nullopt;
+  const std::optional<Changes> changes = find_changes(night, removed, job.spec().layout().unique());
+  if (!changes || changes->touched.size() == base.items()) return std::nullopt;
 
   const auto plan_with = [&](const Cuts* cuts) -> std::optional<GapPlan> {
-    auto [gaps, staying_prefixes] = GapPlanner(night, cluster).make(changes, cuts);
+    auto [gaps, staying_prefixes] = GapPlanner(night, cluster).make(*changes, cuts);
     // Removals leave the base's own D in doubt, but not that of the ranges which they do not reach.
     SourceSet proven = night.source_set;
-    if (removed.keys.size() + removed.prefixes.size() > 0)
+    if (removed != nullptr && removed->keys.size() + removed->prefixes.size() > 0)
       proven.prefix_credit +=
           staying_prefixes - std::min(staying_prefixes, kBaseDebtBytes + job.base_credit());
     if (plan_cost_bytes(proven, cluster, gaps.plan) + gaps.manifest_bytes >
@@ -214,7 +236,7 @@ std::optional<GapPlan> plan_gaps(const Night& night, const RemovedKeys& removed,
     price_changes(gaps.plan, {night.base, proven, night.sample, true}, cluster);
     return std::move(gaps);
   };
-  if (!GapPlanner(night, cluster).would_cut(changes)) return plan_with(nullptr);
+  if (!GapPlanner(night, cluster).would_cut(*changes)) return plan_with(nullptr);
   const std::optional<pb::Plan> whole = plan_update(night, cluster, sizing).plan;
   if (!whole) return plan_with(nullptr);
   const Cuts cuts{KeyList(whole->splitters()), to_ids(whole->updates())};

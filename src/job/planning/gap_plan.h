@@ -21,8 +21,10 @@ struct GapPlan {
   uint64_t manifest_bytes = 0;  // what its manifest costs, beyond a line for each attempt
 };
 
-// The night's sample must have all of its keys. Nothing if there would be no gap, or the bound cannot pay.
-std::optional<GapPlan> plan_gaps(const Night& night, const RemovedKeys& removed, const pb::JobRecord& job,
+// With the keys to remove, the night's sample must have all keys to add. Without, it removes none, and each
+// source reaches all ranges from its first key to its last. Nothing if there would be no gap, or the bound
+// cannot pay.
+std::optional<GapPlan> plan_gaps(const Night& night, const RemovedKeys* removed, const pb::JobRecord& job,
                                  ClusterShape cluster, const Sizing& sizing);
 
 }  // namespace prefixsort

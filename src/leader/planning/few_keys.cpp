@@ -2,7 +2,6 @@
 
 #include "format/key_block.h"
 #include "job/planning/listed_keys.h"
-#include "job/planning/sifting.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -31,9 +30,8 @@ uint64_t price_bytes(const RunningJob& job, const SourceSet& source_set) {
 
 }  // namespace
 
-// Nodes group the hashes that they keep by the plan's ranges, so such a plan must have all.
 bool FewKeys::suit(const RunningJob& job, const SourceSet& source_set, uint64_t free_bytes) {
-  if (!job.base || !job.extends_base() || keeps_hashes_for(job.record) != 0) return false;
+  if (!job.base || !job.extends_base()) return false;
   // A submit's removals may be takedowns, and it reads all of its base in any case.
   if (job.removes_from_base() && (!job.record.spec().merge() || job.record.has_takedowns())) return false;
   Totals input = to_totals(source_set.input.totals());

@@ -210,8 +210,10 @@ void Planner::try_base(Draft& draft, const Base& base) {
   }
   if (draft.proof) night.base_credits = draft.proof->credits();
   night.may_join = draft.proof && draft.sizing.training.max_bytes() == 0;
-  if (draft.few_keys && draft.few_keys->has_all() && !draft.proof) {
-    if (auto gaps = plan_gaps(night, draft.few_keys->removed(), job_.record, shape(), draft.sizing)) {
+  const RemovedKeys* removed =
+      draft.few_keys && draft.few_keys->has_all() ? &draft.few_keys->removed() : nullptr;
+  if (job_.extends_base() && !draft.proof && (removed != nullptr || !job_.removes_from_base())) {
+    if (auto gaps = plan_gaps(night, removed, job_.record, shape(), draft.sizing)) {
       job_.budget.charge(gaps->manifest_bytes);
       draft.plan = std::move(gaps->plan);
       return;
