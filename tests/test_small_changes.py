@@ -4,7 +4,7 @@ import random
 
 import pytest
 from placed_input import check_answer, report_of
-from sorted_keys import as_lines, job_of, read, submit
+from sorted_keys import as_lines, changes, job_of, read, submit
 from test_sifted_nights import StayingNights, links
 
 RANGES = 300
@@ -44,7 +44,10 @@ def table(make_cluster, tmp_path):
     keys = pages(random.Random(1), 6000)
     distinct = sorted(set(keys))
     (tmp_path / "splitters").write_bytes(as_lines(distinct[:: len(distinct) // RANGES]))
-    cluster = make_cluster(memory="512M", env={"PREFIXSORT_SPLITTERS": str(tmp_path / "splitters")})
+    (tmp_path / "out").mkdir()
+    options = ["--output-root", tmp_path / "out", "--input-root", tmp_path / "out"]
+    env = {"PREFIXSORT_SPLITTERS": str(tmp_path / "splitters")}
+    cluster = make_cluster(memory="512M", env=env, options=options)
     return FineTable(cluster, keys)
 
 
@@ -62,6 +65,20 @@ def test_a_removal_runs_only_the_ranges_at_its_ends(table):
     table.cluster.restart(*(f"n{node}" for node in range(table.cluster.nodes)))
     table.cluster.run("merge", "t", stdin=as_lines(more := pages(random.Random(2), 2000)))
     assert read(table.cluster, "t") == sorted(table.keys + more)
+
+
+def test_emptied_ranges_are_compared_backed_up_and_rebuilt(table, tmp_path):
+    cluster, before = table.cluster, table.keys
+    cluster.run("backup", "t", tmp_path / "out" / "b")
+    table.merge(prefixes=[b"0", b"3", b"3/3", b"6"])
+    assert cluster.run("diff", "t@1", "t@2").stdout == changes(before, table.keys)
+    cluster.run("backup", "t", tmp_path / "out" / "b")
+    cluster.run("rollback", "t")
+    assert read(cluster, "t") == sorted(before)
+    cluster.run("restore", "t", tmp_path / "out" / "b")
+    assert read(cluster, "t") == sorted(table.keys)
+    table.merge(prefixes=[b"1"])
+    check_answer(cluster, "t", submit(cluster, "t", "--undo-removals", keys=before), before)
 
 
 def test_a_range_that_outgrows_the_others_is_split_by_itself(table):

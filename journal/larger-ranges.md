@@ -1,0 +1,97 @@
+# Larger ranges, and what a later night waits for
+
+## The problem
+
+A deep table was cut into ranges of a 32nd of `--memory`, front-coded, so that a first night's ranges would not spill. But each later night pays for every range: an attempt, a call to each origin, a model to load, two deltas and a line of the manifest.
+At 0.3% a night, a range of 8 MB gets 50 captures, **at any depth.** In a profile of such a night, finding the keys' places was 11% of the CPU.
+
+## What large ranges cost
+
+4 GB of URLs on four nodes of `64M`, with the divisor patched. Single runs on a busy machine.
+
+| Seconds; CPU seconds | A 32nd of memory: 1,462 ranges | A quarter: 182 |
+|---|---|---|
+| A first night | 16.1; 54.6 | 11.7; 47.5 |
+| It read; wrote, GB, mostly spills | 22.6; 8.9 | 24.3; 9.8 |
+| Its peak memory, MiB; sorting bytes, MB | 40; 513 | 42; 509 |
+| The mirror | 3.7; 6.5 | 2.2; 3.5 |
+| A merge of 0.3% | 3.0; 5.0 | **0.7; 1.5** |
+| A rewritten night that compares keys | 14.6; 52.1 | 16.3; 51.8 |
+| 3,000 look-ups | 3.7; 3.9 | 3.2; 3.6 |
+| Repair of a node | 2.9; 3.8 | 1.0; 1.6 |
+
+**The guess had been that spills would make the first night dearer.** They added a tenth to its disk traffic, and the saved calls outweighed that. So ranges are now a quarter of memory, and 8 GiB at most.
+The term binds only above about twice a node's memory of front-coded input, so wide clusters keep their ranges.
+
+The price is in rewrites. Removing one key rewrites its range, which is eight times as much: 3.7 MB a holder here, and by arithmetic 1.8 GB at 135 TB. That stays within a fiftieth of a node's time, so scattered removals leave the disks later.
+A fault also repeats more, and disks of 150 MB/s were not tried.
+
+## A table of captures
+
+    python3 -m bench.large_table --gigabytes 3.9 7.9 15.9 --memory 256M --input-disk /dev/shm
+
+Single runs, one program after the other, at a load of 70 to 90. The new program has this release's other changes too. Both tables were read back for their keys and D.
+
+| 0.9.0; now | 4 GB | 8 GB | 16 GB |
+|---|---|---|---|
+| A merge of 0.3%: µs of CPU a capture | 61; 45 | 65; 43 | 65; **28** |
+| Its seconds | 1.2; 0.6 | 1.6; 0.8 | 2.0; 1.1 |
+| Uncached: MB from the disk | 78; 47 | 135; 72 | 272; 167 |
+| Building it, with compaction: CPU seconds a GB | 22; 21 | 29; 16 | 37; 27 |
+| GB written a GB | 1.42; 1.58 | 1.47; 1.58 | 1.58; **1.99** |
+| A look-up with even traffic, µs of CPU | 372; 417 | 553; 500 | 718; 829 |
+| Files on the fullest node | 454; 336 | 825; 357 | 1,769; 496 |
+
+**The aim of 25 µs is missed.** Below about 20 GB the eight turns for each slot decide the ranges, and not this term, so the cost falls as the table grows. No larger table was run.
+Look-ups were dearer at two of the three sizes, and cheaper in the table above. Whether the ranges, other changes or the load did that is not known. The writes depend on where the rewrites fell, and were not followed further.
+
+### The roofline of a key
+
+In a profile at 8 GB, with 160 captures a range and 35 µs for each:
+
+| | µs | Avoidable? |
+|---|---|---|
+| Finding its place and neighbours: one read, a block's heads, two or three tails | 6 | Not while D is exact and deltas go by ordinal |
+| Sorting it, packing it for the wire, unpacking it, and packing the delta | 8 | A first night takes 6.6 |
+| Loading its base's model, since few fit the cache | 4 | It is once for each range |
+| Packing a delta again without the job's model, in a bundle too small to hold that | 2 | Yes: eight open ranges make too small a bundle |
+| Storing bundles on both holders, cutting parts, calls, training, threads | 15 | Mostly once for each range |
+
+So the roofline is about 14 µs, and the rest shrinks with the keys in a range.
+
+## The leader of 135 TB
+
+    build/simulate_scale 32 4219 24576 busy archive
+
+| 30 versions; each row adds to those above | Ranges | Peak, MiB | CPU seconds a night |
+|---|---|---|---|
+| 0.9.0, [as measured then](deep-targets.md#135-tb) | 93,170 | 3,105 | 13 to 36 |
+| Larger ranges, and [groups of lines](following-the-change.md) | 12,022 | 403 | 0.6 to 1.2 |
+| The reconciler | | 425 | |
+| An ended job's attempts are not kept by range, nor their parents | | 349 | |
+| An ended delta has no metadata at all | | 307 | |
+| A manifest's lines lie in an arena | | **291** | up to 1.5 |
+
+The leader still counts 534 MiB for that against its limit, since a range that is not yet mirrored takes more.
+
+## A wide merge of 0.1%
+
+On 500 machines, 0.9.0 took 8.9 s for it, and its client waited 11.3. None of the following was run at that size.
+
+**Each machine read 390 MB to add 6.** That is 6.7 KB for each of its 58,000 keys: one block, rounded to pages. So it is the roofline's read, and stays.
+But each seek waited for its own block, and a node of one thread merges two ranges at a time. If a read took 150 µs, that is 4.3 s. The ranges took 4.2 s, mostly with idle cores.
+Now the blocks of the next 64 to 128 keys are asked for ahead. For 0.1% into 2 GB of URLs in about 20 ranges, three runs in turn:
+
+| Seconds; µs of CPU a key | Uncached | Cached |
+|---|---|---|
+| Before | 0.57 (0.50-0.59); 31 | 0.32 (0.30-0.36); 21 |
+| Asking for every block | **0.37** (0.34-0.43); 29 | 0.36 (0.30-0.41); 25 |
+
+The cached case lost a sixth of its CPU, so it now tries every 16th block without waiting, and asks only once one has been missing. That was not timed again.
+
+**The 2.5 s after the verdict did not show here.** On 256 nodes over loopback it was 0.1 s: a round of counts took 50 ms, and the report 20. On 64 real machines all of the client's extra wait was 0.4 s.
+Suspects are the verdict's own write, which has a line for each range and leaves the leader about six times; a recount, which waits a heartbeat's half, or 0.5 s there; and up to 1 s for the repairer to come to rest, which has gone with it.
+The leader now logs `job_reported` with these times if they pass 250 ms, so the next large run will say.
+
+**The plan was out after 2 s,** and sorting had ended at 1.6. Of the 0.2 to 0.3 s that this took on 256 nodes, three quarters was the listing, which is two rounds of calls from the leader to every node, and a write.
+A job is about nine such rounds, and at half a millisecond a call each takes 0.25 s among 500. So 3.5 s in all needs fewer rounds, or a tree for them. Neither was built.
