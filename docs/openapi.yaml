@@ -561,6 +561,8 @@ components:
         state: {enum: [active, lifted]}
         added_unix_ms: {type: integer}
         lifted_unix_ms: {type: [integer, "null"]}
+        added_by: {type: [string, "null"], description: "A token's name; null if release 0.9.0 or earlier did it"}
+        lifted_by: {type: [string, "null"]}
         prefixes: {type: array, items: {type: string}}
         forgotten_prefixes: {type: integer, description: How many more it had; a lifted one keeps only its first 2 KiB}
         keys: {type: integer, description: How many whole keys it names}
@@ -586,7 +588,7 @@ components:
       required: [allow]
       properties:
         name: {type: string, maxLength: 100}
-        allow: {enum: [read, append, write]}
+        allow: {enum: [read, append, "read,append", write]}
         tables: {type: array, items: {type: string}, description: "For all tables: left out of a request, and empty in an answer"}
         created_unix_ms: {type: integer, readOnly: true}
         token: {type: string, readOnly: true, description: Only when it is made}

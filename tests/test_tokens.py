@@ -1,6 +1,7 @@
 """Tokens that have one right over HTTP."""
 
 import json
+import re
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -24,10 +25,10 @@ def statuses(token, cluster, nodes):
     return {holder_of(token, cluster, node).open("GET", "/v1/tables").status for node in nodes}
 
 
-@pytest.mark.parametrize("right", ["read", "append", "write"])
+@pytest.mark.parametrize("right", ["read", "append", "read,append", "write"])
 @pytest.mark.parametrize("is_limited", [False, True])
 def test_each_right_allows_only_its_requests(shared_cluster, right, is_limited):
-    own, other = (f"{name}-{right}-{is_limited}" for name in ("own", "other"))
+    own, other = (f"{name}-{len(right)}-{is_limited}" for name in ("own", "other"))
     for table in own, other:
         submit(shared_cluster, table, keys=[b"a"])
     token = create(shared_cluster, "--allow", right, *["--table", own] * is_limited)
@@ -35,7 +36,7 @@ def test_each_right_allows_only_its_requests(shared_cluster, right, is_limited):
 
     def check(needed, method, path, body=None, is_covered=True):
         response = api.open(method, path, json.dumps(body) if isinstance(body, dict) else body)
-        is_allowed = is_covered and needed != "all" and right in (needed, "write")
+        is_allowed = is_covered and needed != "all" and (needed in right or right == "write")
         assert response.status < 300 if is_allowed else response.status == 403, (path, response.read())
 
     for table in own, other:
@@ -144,6 +145,39 @@ def test_tokens_made_at_once_on_all_nodes_are_all_kept_and_send_no_edit(make_hos
     assert len(Api(hosts).get("/v1/tokens")["tokens"]) == len(tokens)
     assert all(statuses(token, hosts, range(3)) == {200} for token in tokens)
     assert json.loads(hosts.file_of(0).read_text())["threads"] != 7
+
+
+def test_each_change_leaves_one_line_with_its_tokens_name_and_takedowns_keep_those(cluster):
+    def logged(node):
+        lines = [json.loads(line) for line in cluster.log(node).splitlines() if '"event":"change"' in line]
+        return [re.sub(r"job \w+, |made revision.*, and ", "", line["message"]) for line in lines]
+
+    leader = cluster.leader()
+    lawyer = holder_of(create(cluster, "--allow=write", "--name=lawyer"), cluster)
+    crawler = holder_of(create(cluster, "--allow=append", "--allow=read", "--name=crawler"), cluster)
+    submit(cluster, "t", keys=[b"a"])
+    crawler.call("POST", "/v1/tables/t/append", b"b\n")
+    assert crawler.get("/v1/tables/t/keys") == b"a\nb\n"
+    lawyer.call("POST", "/v1/tables/t/takedowns", {"prefixes": ["secret"]}, status=201)
+    for _ in range(2):
+        cluster.run("takedown", "lift", "t", 1)
+    (takedown,) = lawyer.get("/v1/tables/t/takedowns")["takedowns"]
+    assert (takedown["added_by"], takedown["lifted_by"]) == ("lawyer", "token")
+    lawyer.call("POST", "/v1/tables/t/rollback", status=412)
+    lawyer.call("POST", "/v1/tables/t/rollback?discard_appended=true")
+    lawyer.call("DELETE", "/v1/tables/t")
+    cluster.run("token", "revoke", "lawyer")
+    assert logged(leader) == [
+        "token: created token lawyer",
+        "token: created token crawler",
+        "token: started a submit of table t",
+        "crawler: started an append to table t",
+        "lawyer: added takedown 1 to t",
+        "token: lifted takedown 1 of t",
+        "lawyer: rolled table t back",
+        "lawyer: removed table t",
+        "token: revoked token lawyer",
+    ]
 
 
 def test_mistakes(shared_cluster):

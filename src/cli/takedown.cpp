@@ -46,13 +46,16 @@ void list(ClusterClient& client, const TakedownOptions& options) {
   if (options.json) return write_to_output(to_text(json));
   std::vector<std::vector<std::string>> rows = {
       {"ID", "STATE", "ADDED", "LIFTED", "KEYS", "PREFIXES", "REASON"}};
+  const auto when_and_who = [](const Json& time, const Json& token) -> std::string {
+    if (time.is_null()) return "-";
+    return format_time(time) + (token.is_null() ? "" : " by " + token.get<std::string>());
+  };
   for (const Json& one : json["takedowns"]) {
     std::vector<std::string> prefixes = one["prefixes"];
     if (const uint64_t forgotten = one["forgotten_prefixes"]; forgotten > 0)
       prefixes.push_back(fmt::format("({} forgotten)", format_count(forgotten)));
-    rows.push_back({one["id"], one["state"], format_time(one["added_unix_ms"]),
-                    one["lifted_unix_ms"].is_null() ? "-" : format_time(one["lifted_unix_ms"]),
-                    format_count(one["keys"]),
+    rows.push_back({one["id"], one["state"], when_and_who(one["added_unix_ms"], one["added_by"]),
+                    when_and_who(one["lifted_unix_ms"], one["lifted_by"]), format_count(one["keys"]),
                     prefixes.empty() ? "-" : fmt::to_string(fmt::join(prefixes, " ")), one["reason"]});
   }
   write_to_output(format_columns("<<<<><<", rows));

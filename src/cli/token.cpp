@@ -12,7 +12,7 @@ namespace {
 
 struct TokenOptions {
   Grant grant;
-  std::string right;
+  std::vector<std::string> rights;
   bool json = false;
 };
 
@@ -24,7 +24,7 @@ void refresh_folder(const ClusterFile& cluster) try {
 }
 
 void create(const ClusterFile& cluster, TokenOptions& options) {
-  options.grant.right = parse_right(options.right);
+  options.grant.right = parse_right(fmt::to_string(fmt::join(options.rights, ",")));
   write_to_output(grant_token(cluster, options.grant) + "\n");
   tell("that is token {}; keep it, since it cannot be shown again", options.grant.name);
   refresh_folder(cluster);
@@ -50,7 +50,7 @@ void revoke(const ClusterFile& cluster, const TokenOptions& options) {
 
 void define_token(CLI::App& program) {
   auto options = std::make_shared<TokenOptions>();
-  CLI::App& token = *program.add_subcommand("token", "Manage tokens that have one right over HTTP");
+  CLI::App& token = *program.add_subcommand("token", "Manage tokens that have some rights over HTTP");
   token.require_subcommand(1);
   const auto define = [&](const char* name, auto action, const char* description) -> CLI::App& {
     CLI::App& command = *token.add_subcommand(name, description);
@@ -59,7 +59,9 @@ void define_token(CLI::App& program) {
     return command;
   };
   CLI::App& creating = define("create", create, "Make a token, and print it");
-  creating.add_option("--allow", options->right, "read, append, or write, which includes both")
+  creating
+      .add_option("--allow", options->rights, "read, append, both of those, or write, which includes them")
+      ->allow_extra_args(false)
       ->required()
       ->type_name("RIGHT");
   add_repeated(creating, "--table", options->grant.tables, "NAME", "Only for this table (default: for all)");

@@ -28,6 +28,8 @@ constexpr int64_t kDiskObstacleMs = 5'000;
 // Nodes that start together miss one another for less than this.
 constexpr int64_t kReportObstacleMs = 2'000;
 
+thread_local std::string acting_for;
+
 }  // namespace
 
 // One request on its way to the leader. While no answer comes it keeps asking other nodes who leads, and
@@ -253,8 +255,15 @@ void ClusterClient::notify_leader(const pb::Request& request) {
   if (host_ == nullptr && calls.in_flight() > 0) calls.next_within(kFlushMs);
 }
 
+ClusterClient::ActingFor::ActingFor(std::string token_name) { acting_for = std::move(token_name); }
+
+ClusterClient::ActingFor::~ActingFor() { acting_for.clear(); }
+
 std::string ClusterClient::ask_leader(const pb::Request& request, const AskOptions& options) {
-  return LeaderCall(*this, request, options).run();
+  if (acting_for.empty()) return LeaderCall(*this, request, options).run();
+  pb::Request named = request;
+  named.set_token_name(acting_for);
+  return LeaderCall(*this, named, options).run();
 }
 
 }  // namespace prefixsort

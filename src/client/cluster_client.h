@@ -54,6 +54,15 @@ class ClusterClient {
     return parse<Message>(ask_leader(request, options));
   }
 
+  // While one exists, this thread's requests tell the leader that they are made for the token of that name.
+  class ActingFor {
+   public:
+    explicit ActingFor(std::string token_name);
+    ActingFor(const ActingFor&) = delete;
+    ActingFor& operator=(const ActingFor&) = delete;
+    ~ActingFor();
+  };
+
   // Whether a keeper has answered in the leader's place since that last did.
   bool has_stand_in() const { return last_stand_in_ != kNoNode; }
   // Sends the request once. While a keeper stands in, that one passes it on too. It may get lost.

@@ -326,6 +326,8 @@ Json takedown_json(const pb::Takedown& takedown) {
           {"state", lifted ? "lifted" : "active"},
           {"added_unix_ms", takedown.added_unix_ms()},
           {"lifted_unix_ms", lifted ? Json(takedown.lifted_unix_ms()) : Json()},
+          {"added_by", takedown.added_by().empty() ? Json() : Json(takedown.added_by())},
+          {"lifted_by", takedown.lifted_by().empty() ? Json() : Json(takedown.lifted_by())},
           {"prefixes", std::move(prefixes)},
           {"forgotten_prefixes", takedown.forgotten_prefixes()},
           {"keys", takedown.key_count()},

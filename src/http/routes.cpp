@@ -142,6 +142,7 @@ void route(Gateway& gateway, const std::vector<Route>& routes, HttpConnection& c
     if (method != "GET" && is_conditional(connection.request()) &&
         std::ranges::count(route.parameters, "if_version") == 0)
       fail(Fault::kUsage, "this request takes neither If-Match nor If-None-Match; see docs/http.md");
+    const ClusterClient::ActingFor acting(method == "GET" || grant.right == Right::kAll ? "" : grant.name);
     return route.serve(call);
   }
   if (allowed.empty()) fail(Fault::kMissing, "there is no such path; see docs/http.md");

@@ -1,5 +1,6 @@
 #include "leader/leader_machine.h"
 
+#include "leader/change_log.h"
 #include "leader/output_roots.h"
 #include "leader/planning/base_files.h"
 #include "leader/tables/table_changes.h"
@@ -184,17 +185,20 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
         return accepted;
       });
     case pb::Request::kCommitLoad:
-      return hand_over([&] { jobs_.commit_load(request.commit_load(), call); });
+      return hand_over([&] { jobs_.commit_load(request, call); });
     case pb::Request::kFailLoad:
       return answer([&] { jobs_.fail_load(request.fail_load()); });
     case pb::Request::kSubmit:
-      return hand_over([&] { jobs_.submit(request.submit(), call); });
+      return hand_over([&] { jobs_.submit(request, call); });
     case pb::Request::kWatchJob:
       return hand_over([&] { jobs_.watch(request.watch_job(), call); });
     case pb::Request::kAskFunds:
       return hand_over([&] { jobs_.run_of(call).ask_funds(request.ask_funds(), call); });
     case pb::Request::kCancelJob:
-      return hand_over([&] { jobs_.cancel(request.cancel_job(), call); });
+      return hand_over([&] {
+        const LoggedChange logged(context_, request);
+        jobs_.cancel(request.cancel_job(), call);
+      });
     case pb::Request::kListJobs:
       return answer([&] { return jobs_.list(request.list_jobs()); });
     case pb::Request::kPin:
@@ -216,7 +220,12 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
 
 void LeaderMachine::dispatch_table_request(const pb::Request& request,
                                            const std::shared_ptr<Incoming>& call) {
-  const auto answer = [&](const auto& work) { answer_or_refuse(*call, work); };
+  const auto answer = [&](const auto& work) {
+    answer_or_refuse(*call, [&] {
+      const LoggedChange logged(context_, request);
+      return work();
+    });
+  };
   switch (request.body_case()) {
     case pb::Request::kCheckVersion:
       return answer([&] { tables_.check_version(request.check_version()); });
@@ -243,7 +252,7 @@ void LeaderMachine::dispatch_table_request(const pb::Request& request,
         return list_versions(context_, tables_, request.rollback().name());
       });
     case pb::Request::kTakedown:
-      return answer([&] { return serve_takedown(context_, request.takedown()); });
+      return answer([&] { return serve_takedown(context_, request.takedown(), token_of(request)); });
     case pb::Request::kMarks:
       return answer([&] { return serve_marks(context_, request.marks()); });
     case pb::Request::kView:

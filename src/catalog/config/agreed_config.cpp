@@ -139,6 +139,17 @@ pb::ConfigBundle without_grants(const pb::ConfigBundle& restored, const Path& cl
   return bundle;
 }
 
+// Only the cluster's own token may make any of these.
+std::string describe_change(const auto& before, const auto& after) {
+  std::string text = fmt::format("made revision {} of the cluster's settings", after.bundle.revision());
+  for (const auto& [hash, grant] : after.grants)
+    if (!before.grants.contains(hash)) text += ", and created token " + grant.name;
+  for (const auto& [hash, grant] : before.grants)
+    if (!after.grants.contains(hash)) text += ", and revoked token " + grant.name;
+  if (before.tokens != after.tokens) text += ", and changed its own secrets";
+  return text;
+}
+
 }  // namespace
 
 AgreedConfig::AgreedConfig(ClusterFile file, NodeId self)
@@ -227,6 +238,9 @@ void AgreedConfig::follow(const pb::ConfigBundle& bundle) {
     next.cluster.input_roots = cluster()->input_roots;
     next.cluster.output_roots = cluster()->output_roots;
   }
+  if (const auto before = get();
+      before && has_pinned_nodes_ && before->bundle.checksum() != bundle.checksum())
+    log("change", "{}: {}", kTokenName, describe_change(*before, next));
   const std::lock_guard lock(mutex_);
   if (state_ && state_->tokens[0] != next.tokens[0]) is_shut_out_ = false;
   state_ = std::make_shared<const State>(std::move(next));

@@ -6,6 +6,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/ascii.h"
 #include "base/error.h"
 #include "net/hmac.h"
 
@@ -13,16 +14,20 @@ namespace prefixsort {
 namespace {
 
 using Json = nlohmann::ordered_json;
-constexpr std::array<std::string_view, 3> kRightNames = {"read", "append", "write"};
+constexpr std::array<std::string_view, 4> kRightNames = {"read", "append", "read,append", "write"};
 
 }  // namespace
 
 std::string_view name_of(Right right) { return kRightNames.at(static_cast<size_t>(right)); }
 
-Right parse_right(std::string_view name) {
-  const auto* const found = std::ranges::find(kRightNames, name);
-  if (found == kRightNames.end()) fail(Fault::kUsage, "allow must be read, append or write, not '{}'", name);
-  return static_cast<Right>(found - kRightNames.begin());
+Right parse_right(std::string_view names) {
+  const std::vector<std::string_view> each = split(names, ',');
+  const auto has = [&](std::string_view name) { return std::ranges::count(each, name); };
+  if (each.empty() || has("read") + has("append") + has("write") != std::ssize(each))
+    fail(Fault::kUsage, "allow must be read, append or write, or read,append, not '{}'", names);
+  if (has("write") > 0) return Right::kWrite;
+  if (has("append") == 0) return Right::kRead;
+  return has("read") > 0 ? Right::kReadAndAppend : Right::kAppend;
 }
 
 bool Grant::covers(std::string_view table) const {

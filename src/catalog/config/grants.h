@@ -7,10 +7,11 @@
 
 namespace prefixsort {
 
-// kWrite includes the two before it. Only the cluster's own token has kAll.
-enum class Right : uint8_t { kRead, kAppend, kWrite, kAll };
+// From kReadAndAppend on, each includes those before it. Only the cluster's own token has kAll.
+enum class Right : uint8_t { kRead, kAppend, kReadAndAppend, kWrite, kAll };
 std::string_view name_of(Right right);
-Right parse_right(std::string_view name);  // throws kUsage
+// The least that includes all of these names, which have commas between them. Throws kUsage.
+Right parse_right(std::string_view names);
 
 // What a token may do over HTTP.
 struct Grant {
@@ -19,7 +20,9 @@ struct Grant {
   std::vector<std::string> tables{};  // empty for all
   int64_t created_unix_ms = 0;
 
-  bool includes(Right wanted) const { return right == wanted || (right >= Right::kWrite && right > wanted); }
+  bool includes(Right wanted) const {
+    return right == wanted || (right >= Right::kReadAndAppend && right > wanted);
+  }
   bool covers(std::string_view table) const;  // which may have an @VERSION
   nlohmann::ordered_json to_json() const;
 };

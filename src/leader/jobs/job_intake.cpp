@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "job/versions.h"
+#include "leader/change_log.h"
 #include "leader/jobs/job_queue.h"
 #include "leader/planning/base_files.h"
 #include "leader/tables/table_changes.h"
@@ -139,11 +140,13 @@ pb::BaseFiles JobQueue::keep_base(uint64_t load, pb::BaseFiles offer) {
   return offer;
 }
 
-void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
-  check_name("dataset", request.name());
-  const Charge charge{request.job(), Counter::kLoad};
+void JobQueue::commit_load(const pb::Request& whole, const Call& call) {
+  check_name("dataset", whole.commit_load().name());
+  const Charge charge{whole.commit_load().job(), Counter::kLoad};
   context_.inventories.refresh(context_.registry.nodes_up(), charge, [=, this] {
     answer_or_refuse(*call, [&] {
+      const pb::CommitLoad& request = whole.commit_load();
+      const LoggedChange logged(context_, whole);
       if (context_.records.job(request.job()).state() == pb::JOB_COMMITTED) return pb::Shortfall();
       pb::JobRecord record = loading_record(request.job());
       context_.memory.check(MemoryBudget::dataset_bytes(request.dataset()) + request.files().ByteSizeLong());
@@ -188,8 +191,14 @@ void JobQueue::fail_loads(const std::string& error) {
 }
 
 // An upload is accepted only once the nodes have said that they still hold it.
-void JobQueue::submit(const pb::Submit& request, const Call& call) {
-  const auto answer = [=, this] { answer_or_refuse(*call, [&] { return accept(request); }); };
+void JobQueue::submit(const pb::Request& whole, const Call& call) {
+  const pb::Submit& request = whole.submit();
+  const auto answer = [whole, call, this] {
+    answer_or_refuse(*call, [&] {
+      const LoggedChange logged(context_, whole);
+      return accept(whole.submit());
+    });
+  };
   if (!loading_.contains(request.job())) return answer();
   context_.inventories.refresh(context_.registry.nodes_up(), {request.job(), Counter::kLoad}, answer);
 }

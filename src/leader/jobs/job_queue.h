@@ -33,10 +33,10 @@ class JobQueue {
   void hear_loader(uint64_t job, const Call& call);
   // Keeps what is offered for as long as the load lasts, whose client may be paused. Returns the offer.
   pb::BaseFiles keep_base(uint64_t load, pb::BaseFiles offer);
-  void commit_load(const pb::CommitLoad& request, const Call& call);
+  void commit_load(const pb::Request& whole, const Call& call);
   void fail_load(const pb::FailLoad& request);
   void fail_loads(const std::string& error);  // all that are under way
-  void submit(const pb::Submit& request, const Call& call);
+  void submit(const pb::Request& whole, const Call& call);
   void watch(const pb::WatchJob& request, const Call& call);
   // The running job that an owner's call is charged to.
   JobRun& run_of(const Call& call);

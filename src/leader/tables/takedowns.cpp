@@ -96,7 +96,8 @@ void add_piece(LeaderContext& context, const std::string& table, const pb::Taked
                         charge_for(piece.job()));
 }
 
-void add(LeaderContext& context, const std::string& table, pb::Takedown takedown) {
+void add(LeaderContext& context, const std::string& table, pb::Takedown takedown,
+         const std::string& token_name) {
   Records& records = context.records;
   const pb::HiddenKeys hidden = records.hidden_of(takedown);
   const uint64_t bytes = HiddenKeys(hidden).listed_bytes();
@@ -110,6 +111,7 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
   for (const std::string& reached : name_and_tables(records, table))
     if (reached != table) add_reach(takedown, reached, last_id(records, reached) + 1);
   takedown.set_added_unix_ms(context.host.unix_ms());
+  takedown.set_added_by(token_name);
   takedown.clear_lifted_unix_ms();
   write(records, takedown);
 }
@@ -180,7 +182,8 @@ pb::Takedown without_lists(const Records::Takedown& held) {
   return takedown;
 }
 
-void lift(LeaderContext& context, const std::string& table, uint64_t id, const TableRights& rights) {
+void lift(LeaderContext& context, const std::string& table, uint64_t id, const TableRights& rights,
+          const std::string& token_name) {
   Records& records = context.records;
   const auto found = records.takedowns(table).find(id);
   if (found == records.takedowns(table).end())
@@ -197,6 +200,7 @@ void lift(LeaderContext& context, const std::string& table, uint64_t id, const T
   if (held.record.lifted_unix_ms() != 0) return;
   pb::Takedown takedown = is_applied(records, held.record) ? as_stored(records, held) : without_lists(held);
   takedown.set_lifted_unix_ms(context.host.unix_ms());
+  takedown.set_lifted_by(token_name);
   write(records, takedown);
 }
 
@@ -264,7 +268,8 @@ void forget_longest_lifted(Records& records, std::vector<const Records::Takedown
 
 }  // namespace
 
-pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request) {
+pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request,
+                                const std::string& token_name) {
   if (request.has_since_job()) return list_takedown_changes(context.records, request);
   const std::string& table = request.table();
   const TableRights rights(context.records, request.permitted());
@@ -281,8 +286,8 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
   }
   if (request.has_add())
     step_towards(context.records, table, request.add().request(),
-                 [&] { add(context, table, request.add()); });
-  if (request.has_lift()) lift(context, table, request.lift(), rights);
+                 [&] { add(context, table, request.add(), token_name); });
+  if (request.has_lift()) lift(context, table, request.lift(), rights, token_name);
   check_is_known(context.records, table);
   pb::TakedownList list;
   for (const auto& [id, takedown] : context.records.takedowns(table)) {
@@ -313,7 +318,11 @@ pb::TakedownList list_takedown_changes(const Records& records, const pb::Takedow
     if (found != takedowns.end()) now = as_listed(id, *found->second);
     now.set_id(id);
     if (now.table() == request.table() && !rights.cover(now)) now.Clear();
-    if (is_added) (*changes.add_takedowns() = now).clear_lifted_unix_ms();
+    if (is_added) {
+      pb::Takedown& then = *changes.add_takedowns() = now;
+      then.clear_lifted_unix_ms();
+      then.clear_lifted_by();
+    }
     if (is_lifted)
       (*changes.add_takedowns() = now).set_lifted_unix_ms(std::max<int64_t>(now.lifted_unix_ms(), 1));
   }

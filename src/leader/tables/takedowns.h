@@ -13,7 +13,8 @@ namespace prefixsort {
 
 // Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added, or stages
 // one for a restore.
-pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
+pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request,
+                                const std::string& token_name);
 // Answers a request with `since_job`: a takedown that was added since is listed as it then was, and one that
 // was lifted since as it now is. Those that the token may not list are bare.
 pb::TakedownList list_takedown_changes(const Records& records, const pb::TakedownRequest& request);

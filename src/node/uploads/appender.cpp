@@ -1,10 +1,13 @@
 #include "node/uploads/appender.h"
 
+#include <fmt/ranges.h>
+
 #include <set>
 #include <thread>
 
 #include "base/clock.h"
 #include "client/append.h"
+#include "leader/change_log.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
@@ -146,6 +149,9 @@ void Appender::commit(ClusterClient& client, const QueueName& name, Posts& group
     try {
       pb::JobSpec spec = append_spec(name.first, name.second);
       *spec.mutable_append() = list(group);  // which makes it fleeting: see leader/jobs/fleeting.h
+      std::set<std::string> tokens;
+      for (const Post& post : group) tokens.insert(token_of(*post.request));
+      const ClusterClient::ActingFor acting(fmt::to_string(fmt::join(tokens, ", ")));
       Upload upload(client, spec, nullptr, options);
       upload.store_lines(
           [&, next = group.begin()]() mutable {
