@@ -36,6 +36,18 @@ Only origins do, as they apply takedowns. No version has a key that its own mark
 An origin names cleared marks by their numbers, so neighbours cost a few bytes. A key under a removed prefix needs a hash of its own. These are sorting bytes: a source may send 16 KiB and half of its keys' prefix credit, and the job's budget must pay for storing them. If either falls short, the marks count as lost.
 The first of those limits is not part of the [proof of the bound](byte-bound-proof.md). It is charged to the job's budget, and real keys leave several times as much unspent.
 
+## Cost
+
+Four nodes of `256M` on one busy machine sorted four million URL-like keys from scratch, three times each in turn. The 680,000 keys to leave out are near the limit for that memory.
+
+| Night | CPU seconds | `load` |
+|---|---|---|
+| Nothing to leave out | 3.3 to 3.6 | 0 |
+| `--remove` with the list | 4.9 to 5.2 | 50 MB |
+| `--keep-removed` | 4.7 to 5.4 | 8 MB for each node that lacks the marks |
+
+No node passed 126 MiB. A node's first post to that table took 0.3 s, since it fetched and sorted the marks.
+
 ## Beside it
 
 `--max-shrink` now leaves out the keys that takedowns drop. A version records how many its `submit` left out, and only a rise is excused. So a takedown excuses one night, and not each one after it.

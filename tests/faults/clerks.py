@@ -190,7 +190,8 @@ class Clerk:
         now, lines = self.books[table].now, self.some_of(table, 40)
         answer = self.post(f"/outback/{table}/delete", lines, "")
         expect(answer.status == 200, f"a deletion got {answer}")
-        self.commit_repeats(table, Version(without(now.keys, [Hiding((), frozenset(lines))]), now.posts))
+        left = without(now.keys, [Hiding((), frozenset(lines))])
+        self.commit_repeats(table, Version(left, now.posts, is_delete=True))
 
     def merge(self, table: str) -> None:
         now, lines, words = self.books[table].now, self.new_lines(table), self.options()
@@ -374,8 +375,9 @@ class Clerk:
             keys = len(ledger.versions[one["version"]].keys)
             expect(one["keys"] == keys, f"after {self.what}, a version of {keys} keys is listed as {one}")
         is_next = ledger.current > max(before.versions, default=ledger.current)
-        follows_append = ledger.now.is_append and before.now.is_append
-        if is_next and not follows_append and (listing["keep"] > 1 or ledger.now.is_append):
+        now, last = ledger.now, ledger.versions.get(ledger.now.replaced, Version([]))
+        joins_job = (now.is_append or now.is_delete) and not (last.is_append or last.is_delete)
+        if is_next and not (now.is_append and last.is_append) and (listing["keep"] > 1 or joins_job):
             expect(ledger.now.replaced in (0, *self.kept[table]), f"{self.what} dropped the version before")
         names = [f"{table}@{self.dice.choice(self.kept[table])}" for _ in range(2)]
         self.patron.diff(self.dice, names[0], f"{table}@{ledger.current}")

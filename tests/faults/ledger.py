@@ -36,6 +36,7 @@ class Version(NamedTuple):
     replaced: int = 0
     is_append: bool = False
     restored: Restored | None = None
+    is_delete: bool = False
 
 
 @dataclass(frozen=True)
