@@ -113,6 +113,7 @@ class Scheduler {
   void take_homes();
   bool waits_for_home(uint32_t number) const;
   void hand_out_at_home(const std::vector<NodeId>& nodes, const SourceSet& source_set, unsigned slots);
+  double fair_share() const;
   void hand_out(const SourceSet& source_set);
   std::vector<NodeId> owners(unsigned slots) const;
   NodeId choose_recovery_target(uint32_t number, NodeId owner);
@@ -170,9 +171,11 @@ class Scheduler {
   bool mirror_first_;
   std::optional<EarlyMirror> early_mirror_;
   std::vector<Range> ranges_;
-  bool unpaid_ = false;                         // a pending range has had to wait for the budget in this turn
-  std::vector<uint32_t> queue_;                 // ranges, largest first
-  int64_t within_share_ms_ = 0;                 // when a range last went to a node that had room for it
+  bool unpaid_ = false;          // a pending range has had to wait for the budget in this turn
+  std::vector<uint32_t> queue_;  // ranges, largest first
+  int64_t within_share_ms_ = 0;  // when a range last went to a node that had room for it
+  double fair_share_ = 0;
+  int64_t next_share_ms_ = 0;                   // when that is worked out again
   std::set<uint32_t> pending_;                  // places in the queue
   std::set<uint32_t> pending_updates_;          // likewise
   std::vector<std::vector<uint32_t>> at_home_;  // by node, its ranges in the order of the queue

@@ -145,6 +145,19 @@ void Scheduler::hand_out_at_home(const std::vector<NodeId>& nodes, const SourceS
   }
 }
 
+// Of the unfinished ranges, for a node of the usual speed, among those that take ranges now.
+double Scheduler::fair_share() const {
+  double weight = 0;
+  double speeds = 0;
+  for (NodeId node = 0; node < load_.size(); ++node) {
+    if (!may_own(node) || holds_up_others(node)) continue;
+    weight += static_cast<double>(pace_.open_weight(node));
+    speeds += job_.world.nodes[node].speed;
+  }
+  for (const uint32_t turn : pending_) weight += static_cast<double>(ranges_[queue_[turn]].weight);
+  return weight / speeds;
+}
+
 void Scheduler::hand_out(const SourceSet& source_set) {
   if (pending_.empty()) return;
   if (!job_.homes.empty()) take_homes();
@@ -165,6 +178,10 @@ void Scheduler::hand_out(const SourceSet& source_set) {
     all_received += job_.picker.usable(node) ? received_[node] : 0;
     usable += job_.picker.usable(node) ? 1 : 0;
   }
+  if (job_.now_ms() >= next_share_ms_) {
+    next_share_ms_ = job_.now_ms() + survey_ms(load_.size());
+    fair_share_ = fair_share();
+  }
   const uint64_t most_weight = total_weight_ * (ranges_.size() < 8 * load_.size() ? 12 : 13) / 10;
   // Work that is redone after a fault is beyond any share, and nodes with room may be stuck.
   const auto is_limited = [&] {
@@ -178,9 +195,11 @@ void Scheduler::hand_out(const SourceSet& source_set) {
                             usable * received_[node] <= all_received;
       const unsigned taken = slots_taken(node);
       if (taken > level || (!has_room && is_limited()) || !pace_.may_own(node, taken)) continue;
-      // One that only gets ahead while its ranges wait has not shown that it is quick.
-      const bool is_ahead = load_[node] >= slots && job_.follows_sources();
-      if (is_ahead && 10 * usable * received_[node] >= 9 * total_weight_) continue;
+      // The last owner is the one with the most left to do, so none that has enough gets beyond its share of
+      // that.
+      const auto weight =
+          static_cast<double>((2 * pace_.open_weight(node)) + ranges_[queue_[*next]].weight) / 2;
+      if (load_[node] >= kLeastSlots && weight > fair_share_ * job_.world.nodes[node].speed) continue;
       if (holds_up_others(node) || !is_in_time(node, ranges_[queue_[*next]].weight)) continue;
       const bool paid = start_attempt(queue_[*next], node, source_set);
       if (paid && has_room) within_share_ms_ = job_.now_ms();

@@ -178,7 +178,8 @@ void Inventories::refresh(const std::vector<NodeId>& nodes, Charge charge, Done 
 
 bool Inventories::is_current(const pb::Counts& counts) const {
   const NodeId node = counts.own().node();
-  return counts.inventory_version() == nodes_.at(node).version &&
+  // A receipt may have come since, as for a copy that was under way.
+  return counts.inventory_version() <= nodes_.at(node).version &&
          counts.own().incarnation() == calls_.session(node).incarnation;
 }
 
