@@ -66,6 +66,8 @@ The fourth needs a rotten layer on just the node that a repair then picks. The k
 | Where | What |
 |---|---|
 | The reconciler, before it landed | A layer that `DeletionGuard` kept for a range at risk was never looked at again, and so stayed for good. The chains on the model disk found it |
+| The rule for a mirror's leftovers, taken over from 0.9.0 | A drained node's runs were deleted as soon as all ranges were mirrored, before the copies had been checked. With a rotten one, the range was then on one disk. 1 of 1,000 seeds |
+| Likewise | A spread version gave up a drained node's copy of a segment that a later version shared, which has no runs to rest on. `DeletionGuard` refused that. 1 of 1,000 seeds |
 | The judge | In 2 of 800 seeds a merge committed within 10 ms of another check that found rot in its base, before the node had listed that. Nobody could have known, so such damage counts as coming just after the commit |
 
 It has found no bug in the store or the keepers, in over a thousand seeds.

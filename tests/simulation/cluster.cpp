@@ -92,10 +92,10 @@ class SimulatedCluster::Env : public LeaderEnv {
   }
   void write_log(std::string_view event, std::string_view message) override {
     constexpr size_t kLinesKept = 40;
-    invariant(event != "deletion_refused", "the guard has no wrong choice to make up for");
     owner_.losses_ += event == "node_lost" ? 1 : 0;
     owner_.log_.push_back(fmt::format("{} ms: {}: {}", owner_.time_.now_ms(), event, message));
     if (is_traced()) fmt::print("{}\n", owner_.log_.back());
+    invariant(event != "deletion_refused", "the guard has no wrong choice to make up for");
     if (owner_.log_.size() > kLinesKept) owner_.log_.pop_front();
   }
 
@@ -363,6 +363,8 @@ void SimulatedCluster::call_node(NodeId node, const std::string& bytes, CallOpti
     env_->log("call", "{} to n{}: job {}, request {}; range {}, attempt {:x}, allowance {}", number, node,
               charge.job, static_cast<int>(command.request.body_case()), run.range(), run.attempt(),
               run.funds().allowance_bytes());
+    if (const pb::CopyFile& copy = command.request.copy_file(); command.request.has_copy_file())
+      env_->log("copy", "{} from n{} to n{}", describe(copy.name()), node, copy.target());
   }
   open_calls_[node][number] = std::move(done);
   if (options.timeout_ms > 0) {

@@ -1,5 +1,6 @@
 #include "simulation/real_disk.h"
 
+#include "base/log.h"
 #include "node/store/store.h"
 
 namespace prefixsort {
@@ -178,6 +179,7 @@ bool RealDisk::rot(int64_t unread_ms) {
     return time_.now_ms() - read_ms_[segment_key(info)] >= unread_ms && !is_rotten(to_key(info.name()));
   });
   if (victim == nullptr) return false;
+  log("rot", "{}", store_->path_of(victim->name()).string());
   ever_rotten_.insert(segment_key(*victim));
   const Path path = store_->open(victim->name()).path();
   File::open_for_writing(path).write_at(read_file(path).find(kBody), "K");

@@ -36,6 +36,7 @@ KeptVersion& Reconciler::add(StoredVersion subject, JobFiles& files) {
 
 std::vector<FileKey> Reconciler::remove(const KeptVersion& version) {
   std::vector<FileKey> dead = ranges_.remove(version);
+  for (KeptVersion* other : versions()) other->is_untidy |= !other->surplus().empty();
   while (versions().empty() && !moving_.empty()) end_work(*moving_.begin());
   to_review_.insert(to_review_.end(), moving_.begin(), moving_.end());
   return dead;
@@ -360,6 +361,9 @@ std::vector<PlacedFile> Reconciler::take_garbage(KeptVersion& version) {
     const RangeId range = ranges_.range_of(version, number);
     if (moving_.contains(range) && work_.at(range).move->giver == kNoNode) continue;
     const std::vector<NodeId> kept = wanted(range, item.holders());
+    // Only its maker counts on a segment's runs.
+    if (kept.size() == 1 && std::ranges::count(ranges_.items_of(range), item.file(), &Item::file) > 1)
+      continue;
     if (!are_sound(item.file(), kept)) continue;
     for (const NodeId node : item.holders()) {
       if (world_.up(node) && !has(kept, node)) garbage.push_back({node, to_name(item.file())});

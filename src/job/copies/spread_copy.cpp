@@ -48,7 +48,7 @@ bool is_worth_protecting(KeptVersion& version, size_t item, const Assessment& st
 Leftovers find_leftovers(KeptVersion& version, const World& world,
                          const std::function<bool(const FileKey&)>& is_live,
                          const std::function<bool(const FileKey&)>& is_sound) {
-  const bool is_at_risk = version.health().at_risk > 0;
+  bool is_at_risk = version.health().at_risk > 0;
   std::map<uint64_t, Safety> spread;  // by attempt
   for (const auto& [item, grade] : version.flaws()) {
     const auto [job, kind, id, serial] = version.subject().key(item);
@@ -63,8 +63,11 @@ Leftovers find_leftovers(KeptVersion& version, const World& world,
   for (const auto& [node, name] : files) {
     const FileKey segment(name.job(), pb::KIND_SEGMENT, name.id(), 0);
     if (name.kind() == pb::KIND_RECOVERY && !spread.contains(name.id()) && is_live(segment) &&
-        !is_sound(segment))
-      spread[name.id()] = Safety::kSpread;
+        !is_sound(segment)) {
+      // Either copy may be rotten, and nothing has been made to stand in for files on drained nodes.
+      spread[name.id()] = Safety::kExposed;
+      is_at_risk = true;
+    }
   }
   Leftovers leftovers;
   for (PlacedFile& file : files) {

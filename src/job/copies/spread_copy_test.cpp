@@ -195,6 +195,40 @@ TEST_F(SpreadCopyTest, OtherwiseItStaysUntilBothHoldersHaveReadTheirDisks) {
   EXPECT_FALSE(take_garbage().empty());
 }
 
+TEST_F(SpreadCopyTest, NorDoADrainedNodesRunsAndRecoveryFileGoBeforeThat) {
+  index_.add(4, segment_);
+  world_.nodes[kRecoveryHolder].drained = true;
+  ++world_.version;
+  EXPECT_TRUE(take_garbage().empty());
+}
+
+TEST_F(SpreadCopyTest, ADrainedNodesCopyStaysIfALaterVersionHasNoRunsToRestOn) {
+  index_.add(4, segment_);
+  StoredVersion later{.files = {{kJob, &index_.of_job(kJob)}}};
+  later.record.set_id(kJob + 1);
+  later.record.mutable_spec();
+  const auto lines = std::make_shared<pb::Manifest>(*kept_->subject().manifest.layers().front().lines);
+  lines->mutable_ranges(0)->set_job(kJob);
+  later.manifest.add({kJob + 1, lines});
+  const KeptVersion& sharer = tables_.add(later);
+  index_.remove(4, run_of(4).name());
+  recovery_.mutable_name()->set_serial(6);
+  *recovery_.mutable_covers() = to_id_set({source_id(1, 0, 4)});
+  index_.add(kRecoveryHolder, recovery_);
+  world_.nodes[4].drained = true;
+  ++world_.version;
+  ASSERT_EQ(kept_->assess(0).safety, Safety::kSpread);
+  const auto garbage_after_checks = [&] {
+    take_garbage();
+    for (const NodeCommand& check : advance(Effort::kFull)) check.settled({});
+    advance(Effort::kFull);
+    return take_garbage().size();
+  };
+  EXPECT_EQ(garbage_after_checks(), 0U);
+  tables_.remove(sharer);
+  EXPECT_EQ(garbage_after_checks(), 1U);
+}
+
 TEST_F(SpreadCopyTest, ADrainedNodeSendsTheCopyThatItsPartnerCannot) {
   index_.add(4, segment_);
   for (NodeId node = 0; node < kNodes; ++node) index_.remove(node, run_of(node).name());
