@@ -49,6 +49,7 @@ With k calls open to origins chosen at random, about one origin in k + 1 has non
 | Pieces of 4 KB | 30 | 1.27 | 3,115 |
 | **Pieces of 8 KB, for recovery files too** | 19 | **1.24** | 1,523 |
 
+On a fresh seed, three runs in turns took 21.66 to 21.74 s, and 0.9.0 took 25.47 to 26.08. That is **1.25 against 1.49** times the limit, for 0.5% more bytes.
 Headers and acknowledgements take about 0.08 of the limit, and the read and the plan 0.06.
 
 **The wrong guess** was that few long streams would do better than many short calls, with TCP to smooth them. The mirror's streams are fast because each node has one partner, not because they are long.
@@ -81,11 +82,25 @@ At 100 Mbit/s among 12 nodes the window was already right. With 5 GB of CDX line
 | Kept packets are cut to the size of a spill chunk | Not timed, as it needs hundreds of origins. By the limits' arithmetic, a range at full size needed 97 MB to merge packed, had 50, and could borrow none while the sort ran, so it was unpacked in full. It now needs 32 |
 | Control traffic and look-ups pass keys at a full send window | Not timed. It matters only on a node whose own link is the slowest, where a reply of over one packet waited a turn of all peers |
 
+**Asking for the next packet at once had a catch.** Calls to the node itself skipped the check for room, so a long slice of its own could pile up in memory. Reading the code found it; no test of memory had.
+
 **Priorities of threads were left alone.** Serving already goes before merging, and a sort that is a sixteenth of the ranges ahead pauses for merges. With gathering, links carry 86 to 91 Mbit/s on the full-size rig while cores are 97% busy.
 The network's thread takes 15% of a node's CPU there, nearly all in the kernel, and copies under 1%.
 
+## On 500 machines
+
+One first night of 3 TB had about 17,700 ranges, so a slice was one call of about 60 KB. From the owners' logs:
+
+- A usual owner had six to eleven ranges open, and links carried 72 to 77 Mbit/s from second 41 to 142. Cores were 96% busy at first, and 75% at the end of that.
+- From second 120 to 150, ranges were begun at half the earlier rate, though an owner that we looked at had only four open. A quarter of all ranges, the small ones, began after second 150.
+- The three slowest sorts ended at 156 to 166 s. Three slow nodes that we looked at owned four to six ranges each. Merging beside a sort gets about a fifth of the core, by the threads' priorities, and one such range was the job's last.
+
+So gathering did not keep the links busy while the slowest origins sorted: it had run out of ranges to gather.
+
 ## What stands in the way
 
+- **Each slice is a call of its own,** however small. Only prepaid attempts share calls, since an origin may leave a request unanswered and keys pay for it only once.
+  A fee from the allowance would cover that, and the origin would have to answer those slices of a call that are sorted. By estimate that saves a quarter of the calls at full size, on the slowest origins too. It was not built.
 - **Links idle while the input is read:** 0.9 s of 6.2 for CDX lines at 100 Mbit/s. After that they carry 92 Mbit/s. So 1.15 times the limit needs a first stage that is sent during the read.
 - **Random pairs.** A schedule in which owners move round the origins in step would fill the links with few calls. It needs a shared pace, which slow machines break.
 - **Pieces could follow the core:** half the size while merges keep up, which is worth 2 to 5% on 64 machines.
