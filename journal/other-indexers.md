@@ -15,6 +15,7 @@ To put keys into the standard form at `submit` would cost nothing at a look-up. 
 
 A takedown must also hide spellings that nobody typed, and those that are stored no longer know their URLs. So making more prefixes would not do. A reader instead puts a line's key into the standard form, and asks whether a takedown's prefix starts that.
 This replaced the rule for POST requests, which did the same by the `url` field for lines with a query. It looks only at hosts that have such a takedown, and one pass over a key shows most to be standard already.
+A tester, a model, then found that a page's text and screenshot, which Browsertrix keys as `urn:text:URL` and `urn:view:URL`, stayed visible. The URL in such a key is now matched too.
 
 Release 0.9.0 did not record which prefixes came from `--url`. So all of its prefixes count as such, and those of a new `--prefix` do not. Its nights had "applied" these takedowns and left the lines, so readers of those versions are told of them again, and the next night drops the lines.
 
@@ -33,5 +34,4 @@ One URL ends in `*`, which a query takes for a wildcard. It is the one miss, and
 
 - `example.org/a` does not find the captures under `org,example)/a/`. That would cost every look-up a second read.
 - A host with a last dot has keys that start with a comma. A pattern for the host without the dot does not cover them.
-- Browsertrix's `urn:text:` and `urn:view:` records of a page are URLs of their own.
-- The count that `takedown add` prints looks only near each URL's key, so it can miss a key that escapes a plain letter.
+- The count that `takedown add` prints looks only near each URL's key, so it can miss a key that escapes a plain letter, and leaves `urn:` lines out.

@@ -62,6 +62,19 @@ def test_a_takedown_hides_them_all_and_no_neighbour(shared_cluster, table, url):
     assert submit(shared_cluster, table, keys=LINES)["keys"] == len(left)
 
 
+@pytest.mark.parametrize("url, count", [("example.org/a", 2), ("example.org/a*", 3), ("*.example.org", 4)])
+def test_so_are_the_text_and_the_screenshot_of_a_page(shared_cluster, tmp_path, url, count):
+    urls = ["text:https://example.org/a/", "view:https://www.example.org/A", "text:https://example.org/ab"]
+    urls += ["pageinfo:https://sub.example.org/", "text:https://example.org.uk/a", "uuid:1"]
+    lines = [f"urn:{one} 20260101000000 {json.dumps({'url': f'urn:{one}'})}".encode() for one in urls]
+    submit(shared_cluster, name := tmp_path.name, keys=lines)
+    path = f"/v1/tables/{name}/cdx?url=urn:{urls[0]}"
+    assert Api(shared_cluster).get(path) == lines[0] + b"\n"
+    shared_cluster.run("takedown", "add", name, "--url", url)
+    assert read(shared_cluster, name) == sorted(lines[count:]) and Api(shared_cluster).get(path) == b""
+    assert submit(shared_cluster, name, keys=lines)["keys"] == len(lines) - count
+
+
 def test_a_pattern_or_another_spelling_hides_them_too_but_a_prefix_is_just_its_bytes(shared_cluster, table):
     shared_cluster.run("takedown", "add", table, "--prefix", "org,example)/people/j-doe ")
     assert len(read(shared_cluster, table)) == len(LINES) - 2

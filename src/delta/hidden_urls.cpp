@@ -9,6 +9,16 @@ namespace prefixsort {
 namespace {
 
 constexpr std::string_view kUrn = "urn:";
+// Browsertrix stores a page's text and screenshots under keys such as `urn:text:https://a.org/b`. Each prefix
+// of hosts' keys has a second entry for those, which is this and the prefix. No key starts so.
+constexpr std::string_view kOfPage = "urn:\n";
+
+// The URL in such a key, or nothing.
+std::string_view page_in(std::string_view key) {
+  if (!take_prefix(key, kUrn)) return {};
+  key.remove_prefix(key.find(':') + 1);
+  return key.starts_with("http:") || key.starts_with("https:") ? key : std::string_view();
+}
 
 }  // namespace
 
@@ -19,8 +29,13 @@ std::string_view stem_of(std::string_view entry) {
 }
 
 KeyList list_urls(const std::set<std::string>& prefixes) {
+  std::set<std::string> entries = prefixes;
+  for (const std::string& prefix : prefixes) {
+    if (!prefix.starts_with(kUrn) && prefix.find_first_of(",)") != std::string::npos)
+      entries.insert(std::string(kOfPage) + prefix);
+  }
   KeyList list;
-  for (const std::string* last = nullptr; const std::string& entry : prefixes) {
+  for (const std::string* last = nullptr; const std::string& entry : entries) {
     // A prefix that ends with its host, or within it, covers every form by itself.
     const std::string_view stem = stem_of(entry);
     if (stem.empty() || stem == entry || (last != nullptr && entry.starts_with(*last))) continue;
@@ -41,6 +56,7 @@ void complete_urls(pb::Takedown& takedown, pb::HiddenKeys& hidden) {
 }
 
 std::vector<std::string> likely_starts(std::string_view entry) {
+  if (entry.starts_with(kOfPage)) return {};
   const size_t end =
       entry.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789/._-", stem_of(entry).size());
   if (end == std::string_view::npos) return {};
@@ -94,6 +110,8 @@ bool UrlMatcher::has_url_of(std::string_view line) const try {
   std::string_view rest = line;
   const std::string_view key = take_word(rest);
   if (is_surely_standard(key) || !is_digits(take_word(rest))) return false;
+  if (const std::string_view url = page_in(key); !url.empty() && covers(std::string(kOfPage) + to_surt(url)))
+    return true;
   const std::string_view page = key.substr(0, key.find('?'));
   if (page == key) return covers(standard_key(key));
   if (!may_cover_query_of(is_surely_standard(page) ? std::string(page) : standard_key(page))) return false;
