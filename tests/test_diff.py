@@ -98,6 +98,30 @@ def test_each_takedown_and_lift_since_the_first_version_is_told_by_the_tokens_ri
     assert events(1, {"Authorization": f"Bearer {token}"}) == [{"event": "takedown"}, {"event": "lift"}]
 
 
+def test_takedowns_of_views_and_restores_are_told_too_and_by_a_new_leader(make_cluster, tmp_path):
+    (vault := tmp_path / "vault").mkdir()
+    cluster = make_cluster(options=["--input-root", vault, "--output-root", vault])
+
+    def told(version):
+        lines = diff(cluster, f"t@{version}", "t").splitlines()
+        events = [json.loads(line[2:]) for line in lines if line.startswith(b"!")]
+        return [(one["event"], one["id"], *one["prefixes"]) for one in events]
+
+    submit(cluster, "t", "--keep=5", "--mirror=before-commit", keys=[b"a", b"b", b"c"])
+    cluster.run("takedown", "add", "t", "--prefix=a")
+    cluster.run("backup", "t", vault / "t")
+    cluster.run("takedown", "lift", "t", 1)
+    cluster.run("append", "t", stdin=b"d\n")
+    assert told(2) == []
+    cluster.run("view", "create", "v", "t")
+    cluster.run("takedown", "add", "v", "--prefix=b")
+    cluster.run("restore", "t", vault / "t", "--discard-appended")
+    cluster.run("takedown", "lift", "v", 1)
+    cluster.kill(cluster.leader())
+    assert told(2) == [("takedown", "2", "b"), ("lift", "2", "b"), ("takedown", "3", "a")]
+    assert told(3)[0] == ("lift", "2", "b")
+
+
 def test_over_http(shared_cluster, name):
     submit(shared_cluster, name, "--mirror=before-commit", keys=urls(1000))
     shared_cluster.run("merge", name, stdin=as_lines(urls(50_000, 2)))

@@ -142,5 +142,5 @@ def test_a_merge_sends_a_long_list_once_however_many_nodes_there_are(make_cluste
     gone = set(listed)
     check_answer(cluster, "t", report, [key for key in keys + keys[:500] + added if key not in gone])
     assert report["listed"] == {"keys": len(listed), "unmatched": 1, "exact": True}
-    marks = 12 * len(listed) * 8  # for the catalogue: five keepers, and etcd, which takes them as text
+    marks = 80 * len(listed)  # 12 bytes each for the keepers, and for etcd, which takes them as text
     assert report["bytes"]["load"] < len(as_lines(listed)) + marks
