@@ -49,6 +49,12 @@ std::string Records::key_of(std::string_view kind, uint64_t job) { return fmt::f
 
 Records::Change& Records::Change::put(std::string_view kind, uint64_t job,
                                       const google::protobuf::MessageLite& message) {
+  // These grow with the ranges or the nodes, and leave the leader once for each keeper while a client waits.
+  constexpr size_t kWorthPackingBytes = 16 << 10;
+  if (kind == "manifest" || kind == "layer" || kind == "plan" || kind == "report") {
+    const size_t bytes = message.ByteSizeLong();
+    if (bytes >= kWorthPackingBytes && bytes <= kMaxMessageBytes) return put_packed(kind, job, message);
+  }
   return put_readable(key_of(kind, job), kVersion + message.SerializeAsString(), message);
 }
 
@@ -120,7 +126,12 @@ uint64_t Records::held_bytes(const std::string& key) const {
   if (key.starts_with("table/"))
     return tables_.contains(name) ? memory_bytes_of(key, table(name).ByteSizeLong()) : 0;
   if (key.starts_with("dataset/")) return datasets_.contains(name) ? memory_bytes_of(key, 0) : 0;
-  return values_.contains(key) ? memory_bytes_of(key, values_.at(key).size()) : 0;
+  if (!values_.contains(key)) return 0;
+  const std::string_view value = values_.at(key);
+  const bool is_parsed =
+      key.starts_with("manifest/") || key.starts_with("layer/") || key.starts_with("plan/");
+  return memory_bytes_of(
+      key, is_parsed && value[0] == kPackedVersion ? unpacked_bytes_of(value.substr(1)) : value.size());
 }
 
 void Records::apply(const std::string& key, std::string_view value) {

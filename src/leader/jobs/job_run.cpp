@@ -325,7 +325,7 @@ void JobRun::count_finally(int64_t now_ms) {
   ++final_counts_;
   const Charge closing = closing_charge();
   collect_counts(context_, record_, closing, true,
-                 [this](const Round& round) {
+                 [this, now_ms](const Round& round) {
                    const uint64_t before_bytes = exchanged_bytes(report_);
                    merge_counts(report_, round);
                    counted_ = true;
@@ -339,7 +339,10 @@ void JobRun::count_finally(int64_t now_ms) {
                        (cut_short && std::ranges::any_of(round.answers, &pb::Counts::busy));
                    const bool repeats = moving || (misses_a_node(context_, round) && recounts_left_-- > 0);
                    if ((repeats && context_.host.steady_ms() < last_count_ms_) || doubts_an_absence()) {
-                     next_count_ms_ = context_.host.steady_ms() + (heartbeat_ms(record_.nodes()) / 2);
+                     // Most jobs need only a second count, and among many nodes the first was pause enough.
+                     next_count_ms_ = final_counts_ == 1 && !cut_short
+                                          ? now_ms + (heartbeat_ms(1) / 2)
+                                          : context_.host.steady_ms() + (heartbeat_ms(record_.nodes()) / 2);
                      return;
                    }
                    name_crashed();
