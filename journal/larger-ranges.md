@@ -76,7 +76,7 @@ The leader still counts 534 MiB for that against its limit, since a range that i
 
 ## A wide merge of 0.1%
 
-On 500 machines, 0.9.0 took 8.9 s for it, and its client waited 11.3. None of the following was run at that size.
+On 500 machines, 0.9.0 took 8.9 s for it, and its client waited 11.3. The aim is 3.5 s, and **is missed.**
 
 **Each machine read 390 MB to add 6.** That is 6.7 KB for each of its 58,000 keys: one block, rounded to pages. So it is the roofline's read, and stays.
 But each seek waited for its own block, and a node of one thread merges two ranges at a time. If a read took 150 µs, that is 4.3 s. The ranges took 4.2 s, mostly with idle cores.
@@ -89,9 +89,30 @@ Now the blocks of the next 64 to 128 keys are asked for ahead. For 0.1% into 2 G
 
 The cached case lost a sixth of its CPU, so it now tries every 16th block without waiting, and asks only once one has been missing. That was not timed again.
 
-**The 2.5 s after the verdict did not show here.** On 256 nodes over loopback it was 0.1 s: a round of counts took 50 ms, and the report 20. On 64 real machines all of the client's extra wait was 0.4 s.
-Suspects are the verdict's own write, which has a line for each range and leaves the leader about six times; a recount, which waits a heartbeat's half, or 0.5 s there; and up to 1 s for the repairer to come to rest, which has gone with it.
-The leader now logs `job_reported` with these times if they pass 250 ms, so the next large run will say.
+**The wait after the verdict did not show on one machine.** On 256 nodes over loopback it was 0.1 s. So the leader got a log line, `job_reported`, and a run at full size gave the answer.
 
-**The plan was out after 2 s,** and sorting had ended at 1.6. Of the 0.2 to 0.3 s that this took on 256 nodes, three quarters was the listing, which is two rounds of calls from the leader to every node, and a write.
-A job is about nine such rounds, and at half a millisecond a call each takes 0.25 s among 500. So 3.5 s in all needs fewer rounds, or a tree for them. Neither was built.
+### At full size
+
+One run at 4c1931d6, which has all of the above, on 500 other machines with 3 TB in 17,700 ranges. The merge took 14.0 s, and its client waited 17.0. The host took a quarter of the leader's core.
+These are from the nodes' logs, which have the 13,400 ranges that got over 1,000 keys, and from the kernels' counters.
+
+| Seconds from the start | | Why |
+|---|---|---|
+| 0 to 3.8 | Listing, sorting 6 MB, the plan and the commands | Rounds of calls from the leader to every node. Its core was full, and the others were idle |
+| to 7.7, for the median range | Fetching | Each node asks 500 origins for 35 slices of three keys: 8.8 million slices in all. Here a slice costs its origin 23 µs, half of it to decode a block |
+| 0.08 more | Placing a range's 2,000 keys | A machine read 187 MiB, and hardly waited for its disk |
+| to 10.7 for 99%, and 13.5 for the last | Slow machines | They had as many ranges as the others, and were raced only after 12 s |
+| 1.2 after the verdict | Storing it | The manifest leaves the leader once for each keeper and for etcd: 16 MB over 100 Mbit/s |
+| 1.3 more | Two rounds of counts | Any race makes a second one due, and that waited 0.5 s |
+| 0.1 more | Storing the report | |
+
+A merge of 2% took 34.9 s, and its client waited 38.7. Its plan was out at 4.4 s, and its ranges were done at 21 s for half of the machines, 24 for 90% and 34 for the last, which took 18 s of CPU against 10.
+
+Since then, large manifests, plans and reports are packed, which took a fifth off etcd's bytes for a night of 5,400 ranges. The second count no longer waits if the first was slow. **Neither was run at that size,** and together they should save about 0.7 s.
+
+| Next, by what it should gain | |
+|---|---|
+| Half as many ranges among hundreds of nodes, by slices of 512 KiB | The fetch, the leader's work and the manifest all go with the ranges. It changes the first night too, so it needs a run at full size |
+| An origin with few keys sends each holder one sorted list, which that cuts into ranges | 500 slices a node in place of 17,700. Two hops through groups save only calls, which the slices already share, so they were not brought back |
+| Hand out updates by the leader's measure of speed, and race them earlier | The last 3 s. A sort of 6 MB says nothing of a machine |
+| The leader's rounds go down a tree, and keepers pass a write on to each other | Most of the first 3.8 s, and of the verdict's 1.2 |
