@@ -113,6 +113,6 @@ Since then, large manifests, plans and reports are packed, which took a fifth of
 | Next, by what it should gain | |
 |---|---|
 | Half as many ranges among hundreds of nodes, by slices of 512 KiB | The fetch, the leader's work and the manifest all go with the ranges. It changes the first night too, so it needs a run at full size |
-| An origin with few keys sends each holder one sorted list, which that cuts into ranges | 500 slices a node in place of 17,700. Two hops through groups save only calls, which the slices already share, so they were not brought back |
+| An origin with few keys sends each holder one sorted list, which that cuts into ranges | 500 slices a node in place of 17,700. Two hops through groups (3877a219) save calls and not slices, and were not tried again |
 | Hand out updates by the leader's measure of speed, and race them earlier | The last 3 s. A sort of 6 MB says nothing of a machine |
 | The leader's rounds go down a tree, and keepers pass a write on to each other | Most of the first 3.8 s, and of the verdict's 1.2 |
