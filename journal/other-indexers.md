@@ -8,6 +8,7 @@ We read `getSurt` in warcio.js 1.6.2, 2.2.1 and 2.4.12. The first two write a qu
 
 A query has only a URL, so it makes each key that warcio.js could give it, and looks whether the table has lines there. With one key left it seeks as before. With several it reads them all, and puts the captures in the order of their times, since `limit=-1` must be the latest.
 A URL whose keys all agree costs nothing more. Any other costs a read for each further key, on any table.
+With 5,000 look-ups one after another, on three nodes of a busy machine and three times in turn, the nodes took 180 to 250 µs of CPU for a plain URL (0.9.0: 200 to 250), and 234 to 302 µs for one with a last slash (188 to 224).
 
 To put keys into the standard form at `submit` would cost nothing at a look-up. But a table is exactly its input, and tables that are stored already would stay wrong.
 
