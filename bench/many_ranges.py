@@ -28,7 +28,7 @@ BYTES_PER_RANGE = 3000
 # A range of real size has prefixes that pay for its share of the byte bound. Here the repeats of one long key
 # do, since they count whole in D and take no room.
 BALLAST_KEY_BYTES = 64 << 10
-STEPS = ["add", "remove", "prefix", "night", "election", "repair"]
+STEPS = ["add", "remove", "prefix", "night", "election", "loss", "repair"]
 
 
 def process_seconds(pids: list[int]) -> float:
@@ -116,20 +116,28 @@ class Table:
         run(self.product.command("cluster", "up", "--dir", self.product.work))
         wait_until(self.product.is_ready, "the nodes to start", 600)
 
-    def election(self, number: int) -> list[float]:
-        """From the death of the leader, which is started again at once, until a merge has committed."""
+    def election(self, number: int, restarts: bool = True) -> list[float]:
+        """From the death of the leader until a merge has committed."""
         status = self.product.ask("cluster", "status", "--json")
         pid = next(node["pid"] for node in status["nodes"] if node["name"] == status["leader"])
         others = [other for other in self.product.pids if other != pid]
         began, cpu = time.monotonic(), process_seconds(others)
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not Path(f"/proc/{pid}/exe").exists(), "the leader to end")
-        time.sleep(0.3)  # its other threads may still hold the folder's lock
-        self.start()
+        if restarts:
+            time.sleep(0.3)  # its other threads may still hold the folder's lock
+            self.start()
         self.add_line(1000 + number)
-        pids = self.product.pids
+        pids = self.product.pids if restarts else others
         cost = [time.monotonic() - began, process_seconds(pids) - cpu, thread_seconds(pids, "leader")]
         self.given += summarize([["cat", self.inputs / "line"]])
+        self.await_rest()
+        return cost
+
+    def loss(self, number: int) -> list[float]:
+        """The leader stays dead, so the merge also waits for second copies of that node's ranges."""
+        cost = self.election(number + 100, restarts=False)
+        self.start()
         self.await_rest()
         return cost
 

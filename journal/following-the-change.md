@@ -29,6 +29,8 @@ Small changes are medians of five, but for the old removal at 93,000. The rest a
 | Now | 0.45; 0.64; 0.05 | 1.5; 3.9; 0.29 | 39; 102; 14 |
 | The leader is killed and started again, until a merge has committed: 0.9.0 | 1.3; 0.3; 0.05 | 1.0; 0.6; 0.15 | 9.5; 17; 3.5 |
 | Now | 0.9; 0.2; 0.04 | 1.2; 0.6; 0.11 | 6.3 and 6.6; 6 and 8; 1.9 |
+| The leader stays dead, until the merge's command returns: 0.9.0 | 8.1; 3.2; 0.4 | 9.5; 11; 2.9 | not run |
+| Now | 8.2; 1.0; 0.08 | 8.2; 2.8; 0.3 | not run |
 | Repair of a node: 0.9.0 | 4.2; 6.6; 0.8 | 15; 12; 2.4 | not run |
 | Now, which is mostly [the reconciler's](reconciler.md) gain | 0.5; 0.8; 0.07 | 1.8; 4.5; 0.4 | 11; 38; 3.8 |
 
@@ -79,5 +81,6 @@ The merge's record has the bytes that merges have added since the last `submit`,
 - A night that touches every range costs about 1.1 ms of CPU for each. So a table that 0.9.0 cut finely gains little on such a night, until a `submit --from-scratch` gives it [larger ranges](larger-ranges.md). Ranges are never joined in place.
 - The first small merge after a night parses the manifest again and has the holders look at all files: 1.6 s at 93,000 ranges, with the deletion of the version that it drops.
 - A new leader takes in every node's whole inventory, which took its thread 1.9 s. **If the old leader stays dead,** a merge also waits for the repair of all of its ranges, since a commit needs two copies of each.
+  At 5,400 ranges the election took 4.3 s, and the merge committed at 6.4, after the 1.5 s that repairs wait for a restart. Its report waited 1.9 s more, to be sure that the node was silent. So the aim of 6 s is missed.
 - A removal list of more keys than the table has ranges runs every range, and so does a `submit` with a new takedown.
 - The scrubber takes the status of every file every 15 s, whether anything changes or not.

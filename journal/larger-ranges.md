@@ -87,7 +87,7 @@ Now the blocks of the next 64 to 128 keys are asked for ahead. For 0.1% into 2 G
 | Before | 0.57 (0.50-0.59); 31 | 0.32 (0.30-0.36); 21 |
 | Asking for every block | **0.37** (0.34-0.43); 29 | 0.36 (0.30-0.41); 25 |
 
-The cached case lost a sixth of its CPU, so it now tries every 16th block without waiting, and asks only once one has been missing. That was not timed again.
+The cached case lost a sixth of its CPU, so it now tries every 16th block without waiting, and asks only once one has been missing. Three more runs took 0.26 s uncached and 0.20 cached, at 23 to 30 µs, so the load hides whether that won the CPU back.
 
 **The wait after the verdict did not show on one machine.** On 256 nodes over loopback it was 0.1 s. So the leader got a log line, `job_reported`, and a run at full size gave the answer.
 
