@@ -109,17 +109,12 @@ void LogRepairer::copy_from(LogPosition from) {
 }
 
 void LogRepairer::end_copy(bool is_whole) {
-  wal::File file = source_->file();
+  const LogFileId file = id_of(source_->file());
   source_.reset();
   swept_.erase(target_);  // the file may have been dropped meanwhile
   if (!is_whole) return;
-  findings_[{id_of(file), target_}] = {target_incarnation_, calls_.now_us() + kCheckGapUs, true};
-  if (std::ranges::count(file.nodes(), target_) == 0) file.add_nodes(target_);
-  // A copy that has failed its check may yet be read, so it stays listed until the others are enough.
-  std::vector<NodeId> nodes = undamaged_copies(file);
-  if (placement_.count_machines(nodes) < placement_.wanted_copies())
-    nodes.assign(file.nodes().begin(), file.nodes().end());
-  writer_.set_nodes(id_of(file), nodes);
+  findings_[{file, target_}] = {target_incarnation_, calls_.now_us() + kCheckGapUs, true};
+  writer_.add_node(file, target_);
   on_change_();
   look();
 }

@@ -10,7 +10,7 @@ namespace prefixsort {
 class LogRepairer {
  public:
   static constexpr int64_t kCheckGapUs = 600'000'000;
-  static constexpr int64_t kRecheckGapUs = 2'000'000;  // after a failure, which may pass
+  static constexpr int64_t kRecheckGapUs = 10'000'000;  // after a failure, which may pass
 
   // `on_change` is called when a file's nodes have changed.
   LogRepairer(LogHost& host, LogWriter& writer, LogPlacement& placement, uint64_t epoch,

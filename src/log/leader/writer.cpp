@@ -140,10 +140,10 @@ void LogWriter::seal() {
   if (!is_busy()) close();
 }
 
-void LogWriter::set_nodes(LogFileId file, std::span<const NodeId> nodes) {
+void LogWriter::add_node(LogFileId file, NodeId node) {
   invariant(!may_grow(file), "only a sealed file gets another copy");
   const auto found = std::ranges::find(files_, file, [](const wal::File& one) { return id_of(one); });
-  if (found != files_.end()) found->mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  if (found != files_.end() && std::ranges::count(found->nodes(), node) == 0) found->add_nodes(node);
 }
 
 void LogWriter::drop_before(LogPosition start) {

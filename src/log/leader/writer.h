@@ -36,8 +36,9 @@ class LogWriter {
   void write(std::string frames, Done done);
   // The next write opens a new file.
   void seal();
-  // Ignores a file that has been dropped.
-  void set_nodes(LogFileId file, std::span<const NodeId> nodes);
+  // Ignores a file that has been dropped. No node is ever struck off: a copy that has failed its check may
+  // yet be the last that can be read.
+  void add_node(LogFileId file, NodeId node);
   void drop_before(LogPosition start);
 
  private:

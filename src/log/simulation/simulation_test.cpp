@@ -81,6 +81,10 @@ class LogTrial {
     cluster_.nodes[id].disk.fails_syncs = true;
     world().time.run_for(world().draw(0, 1000));
     cluster_.nodes[id].disk.fails_syncs = false;
+    kill_for_a_moment(id);
+  }
+
+  void kill_for_a_moment(NodeId id) {
     cluster_.kill(id);
     world().time.after(world().draw(0, 300'000), [=, this] { cluster_.start(id); });
   }
@@ -128,7 +132,7 @@ class LogTrial {
     for (NodeId id = 0; id < cluster_.nodes.size(); ++id) {
       SimulatedLogDisk& disk = cluster_.nodes[id].disk;
       if (cluster_.nodes[id].machine != machine) continue;
-      cluster_.kill(id);
+      kill_for_a_moment(id);  // it may have started again meanwhile
       SimulatedLogDisk::Files files = dice().one_in(2) ? backups_[id] : disk.synced;
       if (dice().one_in(3)) files.clear();
       for (auto& [file, bytes] : files)

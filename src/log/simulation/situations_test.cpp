@@ -109,6 +109,25 @@ TEST_F(LogSituation, RotIsMendedThoughNoNodeRestarts) {
   EXPECT_EQ(cluster_.count_whole_copies(last_file()), 3);
 }
 
+TEST_F(LogSituation, ACopyThatFailsOneCheckIsStillReadOnceAllOthersAreLost) {
+  elect();
+  const LogPosition position = post(1, "a").position;
+  const NodeId doubted = last_file().nodes(0);
+  cluster_.nodes[doubted].disk.fails_syncs = true;
+  run_for(1'000'000);
+  ASSERT_EQ(cluster_.count_whole_copies(last_file()), 4);
+  cluster_.nodes[doubted].disk.fails_syncs = false;
+  for (NodeId node = 0; node < cluster_.nodes.size(); ++node)
+    if (node != doubted) cluster_.nodes[node].disk.replace_by({});
+  const NodeId fresh = 1;  // its follower must read the log
+  cluster_.kill(fresh);
+  cluster_.start(fresh);
+  elect(3);
+  std::optional<LogFollower::Ready> ready;
+  cluster_.nodes[fresh].follower->await_end([&](const auto& given) { ready = given; });
+  EXPECT_EQ(await(ready).through, position);
+}
+
 TEST_F(LogSituation, ARetryGetsItsFirstPositionFromTheNextLeaderAndOtherLinesAreRefused) {
   elect();
   const LogPosition position = post(1, "a\nb").position;
