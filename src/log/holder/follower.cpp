@@ -98,6 +98,7 @@ void LogFollower::advance() {
   });
   catch_up();
   const int64_t now_us = calls_.now_us();
+  if (leader_ != cluster_.leader()) turn_to(cluster_.leader());
   // The answer to a read of the log is followed by a question anyway.
   const bool is_due = wants_news_ || (!is_reading_ && awaited != 0 && awaited != awaited_);
   if (!leader_asked_us_ && now_us >= leader_rests_until_us_ && (is_due || last_unsure > leader_asked_for_))
@@ -189,6 +190,15 @@ wal::Reply LogFollower::take(const wal::News& news) {
 
 // ---- What it asks ----
 
+// A question to one that has died stays open for seconds, in which this follower would read the whole log.
+void LogFollower::turn_to(NodeId leader) {
+  leader_ = leader;
+  to_leader_.emplace(calls_.host());
+  leader_asked_us_.reset();
+  leader_asked_for_ = 0;
+  leader_rests_until_us_ = INT64_MIN;
+}
+
 void LogFollower::ask_leader(LogPosition awaited) {
   const int64_t asked_us = calls_.now_us();
   const auto note_failure = [this] {
@@ -196,8 +206,7 @@ void LogFollower::ask_leader(LogPosition awaited) {
     leader_rests_until_us_ = calls_.now_us() + kLeaderRestUs;
   };
   wants_news_ = false;
-  const NodeId leader = cluster_.leader();
-  if (leader == kNoNode) return note_failure();
+  if (leader_ == kNoNode) return note_failure();
   wal::Request request;
   wal::Question& question = *request.mutable_question();
   question.set_follower(id_);
@@ -207,7 +216,7 @@ void LogFollower::ask_leader(LogPosition awaited) {
   question.set_awaited(awaited_ = awaited);
   leader_asked_us_ = asked_us;
   leader_asked_for_ = reads_;
-  calls_.call(leader, std::move(request), [=, this, last_read = reads_](const wal::Reply& reply) {
+  to_leader_->call(leader_, std::move(request), [=, this, last_read = reads_](const wal::Reply& reply) {
     leader_asked_us_.reset();
     if (error_in(reply).fault() == Fault::kMissing && std::exchange(is_subscribed_, false)) {
       wants_news_ = true;

@@ -85,6 +85,7 @@ class LogFollower {
   void set_horizons(uint64_t last_read, LogPosition horizon);
   wal::Progress progress() const;
 
+  void turn_to(NodeId leader);
   void ask_leader(LogPosition awaited);
   void ask_keepers();
   void catch_up();
@@ -105,6 +106,8 @@ class LogFollower {
   uint64_t reads_ = 0;
   bool is_ticking_ = false;
 
+  NodeId leader_ = kNoNode;
+  std::optional<LogCalls> to_leader_;
   // Reads up to these numbers have been asked for, since the last tick.
   uint64_t leader_asked_for_ = 0;
   uint64_t keepers_asked_for_ = 0;

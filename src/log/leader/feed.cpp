@@ -53,8 +53,8 @@ std::vector<uint64_t> LogFeed::deal(std::span<const Published> group, int64_t no
       if (begins_group) in_group.push_back(id);
       queue.push_back({position, begins_group,
                        make_batch_part(position, post->table, std::exchange(subscriber->dealt, {}))});
-      subscriber->queued_bytes += queue.back().batch.size();
-      queued_bytes_ += queue.back().batch.size();
+      subscriber->queued_bytes += queue.back().bytes();
+      queued_bytes_ += queue.back().bytes();
     }
   }
   return in_group;
@@ -152,8 +152,8 @@ void LogFeed::take_progress(uint64_t id, Subscriber& subscriber, const wal::Prog
   if (progress.is_full()) return drop_queue(subscriber);
   subscriber.base = std::max(subscriber.base, held);
   for (auto& queue = subscriber.queue; !queue.empty() && queue.front().through <= held; queue.pop_front()) {
-    subscriber.queued_bytes -= queue.front().batch.size();
-    queued_bytes_ -= queue.front().batch.size();
+    subscriber.queued_bytes -= queue.front().bytes();
+    queued_bytes_ -= queue.front().bytes();
     subscriber.queued_us = subscriber.heard_us;
   }
 }

@@ -47,6 +47,7 @@ class LogFeed {
     LogPosition through = 0;
     bool begins_group = false;
     std::string batch;
+    size_t bytes() const { return sizeof(Chunk) + batch.size(); }
   };
   struct Subscriber {
     NodeId node = kNoNode;

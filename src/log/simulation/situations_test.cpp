@@ -16,7 +16,7 @@ class LogSituation : public testing::Test {
     cluster_.limits = {};
     LogSpans all;
     *all.Add() = LogModel::whole(0);
-    const LogFollower::Cluster around{[] { return NodeId{0}; },
+    const LogFollower::Cluster around{[this] { return cluster_.leader; },
                                       std::bind_front(&ModelKeepers::ask, &cluster_.keepers, kReader)};
     cluster_.nodes[kReader].follower.emplace(cluster_.world.process(kReader), around, 1, all, 0, 1 << 20);
   }
@@ -218,6 +218,15 @@ TEST_F(LogSituation, ReadsGoOnWithNoLeaderAndOnlyTheFirstWaitsForIt) {
     EXPECT_EQ(read().through, position);
     ASSERT_LT(waited_us_, kQuickUs);
   }
+}
+
+TEST_F(LogSituation, AFollowerTurnsToANewLeaderThoughTheOldOneHasYetToAnswer) {
+  elect();
+  pause(0);
+  read();
+  ASSERT_TRUE(cluster_.elect(1));
+  for (int reads = 0; reads < 10; ++reads) read();
+  EXPECT_EQ(waited_us_, 0);  // by a lease
 }
 
 TEST_F(LogSituation, AReadFailsRatherThanGuessesIfNobodyCanSayWhereTheLogEnds) {

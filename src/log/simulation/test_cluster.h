@@ -202,7 +202,7 @@ class SimulatedLogCluster {
   LogModel model;
   ModelKeepers keepers;
   const size_t wanted_copies;
-  LogLimits limits{.file_bytes = 1500, .group_bytes = 2000, .feed_bytes = 300, .ids_kept_ms = 1500};
+  LogLimits limits{.file_bytes = 1500, .group_bytes = 2000, .feed_bytes = 1000, .ids_kept_ms = 1500};
   NodeId leader = kNoNode;
   size_t least_copies = 2;  // of a post that commits now
   Counts counts;
