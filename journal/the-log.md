@@ -38,7 +38,7 @@ Posts have 100 CDXJ lines, or 38 KB. Everything shared four cores of a quiet AMD
 | PostgreSQL 15 with a synchronous standby, and an index on the lines | 2.51 (2.20-2.57) | 4.4 | 792 (758-798) | 125 |
 | The same with no index, in an earlier run | 1.30 (1.18-1.32) | 1.9 | 2,951 (2,752-3,134) | 54 |
 
-**The limit for one writer is 0.89 ms** (0.77-0.90): four calls take 0.36, two syncs 0.45 and packing 0.08, each timed alone. The log is at 2.8 times that. The rest is probably its hand-overs between threads, eight of them in the catalogue's write alone; they were not timed one by one.
+**The limit for one writer is 0.89 ms** (0.77-0.90): four calls take 0.36, two syncs 0.45 and packing 0.08, each timed alone. The log is at 2.8 times that. The rest is probably its hand-overs between threads, eight of them in the catalogue's write alone. They were not timed one by one.
 With 32 writers a post takes 0.94 ms of CPU, the check included, so four cores could do 4,300 a second. That leaves about 0.9 ms a post for HTTP and the flush at the aim's rate.
 
 ### What each step gained
@@ -63,11 +63,12 @@ A sync of 10 KB took 0.39 ms at a file's end, 0.30 into allocated blocks, 0.10 i
 
 A model checks that a post is on enough machines when it commits, is stored once, and never commits after a refusal. Each read must have every post that was committed when it began, whole, and none that is not. The catalogue is a model too: majorities, fences, and writes that reach only some keepers.
 
-The usual 60 seeds take two seconds. SEEDS_LINE
+The usual 60 seeds take two seconds.
 
-**It found one real bug,** at seed 17 and in about one seed of 1,000. A copy failed its check on a passing fault of its disk. The repairer struck it off for a new one on the machine of the other copy, which was down, and that machine was then destroyed. A copy now stays listed until the others are enough.
+**It found a bug that loses posts, twice.** In seed 17 a copy failed its check on a passing fault of its disk. The repairer struck it off for a new one on the machine of the other copy, which was down, and that machine was then destroyed.
+The first fix kept a copy listed until the others were enough, and passed 6,000 seeds. In seed 16,264 one of those others had not been checked yet, and was damaged. Now no copy is ever struck off, which is also less code.
 
-**Twelve bugs are planted round the classes in every run,** such as a disk that does not sync, no fence, and a lease that is trusted too long. Each is found within 15 seeds.
+**Twelve bugs are planted round the classes in every run,** such as a disk that does not sync, no fence, and a lease that is trusted too long. Each is found within 20 seeds.
 Eighteen more were planted in the classes' own lines, once. The seeds found 16: 15 of them by seed 50, and one at seed 495. A directed test covers the one that forgot to note dropped ids. The last took out a rule that was not needed, so that rule is gone.
 
 The tests also pass under the address and undefined-behaviour sanitizers, and those of the sorted lines under the thread sanitizer.

@@ -54,11 +54,12 @@ Simulated with a round trip of 0.2 ms. Each cell is a post's median, a look-up's
 | Ask the leader | 2.8, 0.32, 0.56 | 2.7, 0.38, 0.59 |
 | Either, by use | 3.5, 0.26, 0.54 | 4.0, 0.00, 0.26 |
 
-So recalls win where look-ups outnumber groups on a node, and questions win elsewhere. The chosen design lets each holder take the cheaper, and used the least CPU at all three sizes. Its price against always asking is a round trip for a post that touches a lessee, and 0.1 s once when a lessee is lost.
+So recalls win where look-ups outnumber groups on a node, and questions win elsewhere. The chosen design lets each holder take the cheaper, and used no more CPU than any other at all three sizes. Its price against always asking is a round trip for a post that touches a lessee, and 0.1 s once when a lessee is lost.
 
 ## With no leader
 
-Every design but one that has leases from the keepers then asks a quorum for each batch of look-ups. Among 500 on the real network that took 3.5 cores, with a median of 0.45 ms, and no look-up failed.
+A holder then asks a quorum of the keepers for each batch of look-ups. Among 500 on the real network that took 3.5 cores, with a median of 0.45 ms, and no look-up failed.
+The two that recall did the same here once their leases had ended.
 In the first five seconds the slowest 1% waited 400 ms (418), and the slowest of all 479 (529). All holders dialled six keepers at once, and read the last second of the log. "Ask the keepers" had those connections, and its 1% waited 107 ms. In the product, the polls for read leases should keep them open. Simulated, the longest wait was 57 ms.
 
 Leases from the keepers would make that case free. They were not built for the log: a keeper could grant one between a group's push and its commit, and the leader would learn of it too late.

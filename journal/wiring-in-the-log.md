@@ -65,7 +65,7 @@ Then rewrite `docs/appends.md`, add the frames to `docs/formats.md` and [the win
 These come from reading the code or from the benchmarks, and none is handled yet.
 
 - **The catalogue makes one write at a time.** A night's large manifest took 0.35 s for 3 MB, and posts would wait for it. Store such records in pieces ahead of their commit, as takedowns are.
-- **A write waits up to 50 ms for a keeper that is slow,** and then for etcd. A keeper also compacts its records under its lock, and with a million ids they have 20 MB. Neither has been timed beside a night.
+- **A write waits up to 50 ms for a keeper that is slow,** and then for etcd. So one slow keeper sets the pace. A keeper also compacts its records under its lock, and with a million ids they have 20 MB. Neither has been timed beside a night.
 - **The leader's link carries each line once for each holder, unpacked.** 200 posts a second take 280 Mbit/s of it. [On thinner links](where-the-log-ends.md#left) that is the limit.
 - **The network's throttle gives a node that was idle 16 KB.** With jumbo frames or on loopback, each further 16 KB then waits for a delayed acknowledgement, so a call of 38 KB took 50 ms. Packed posts of 100 lines stay below that. Larger ones, and news, do not.
 - **A frozen clock** outlasts a follower's lease as it does a read lease. Answer under a lease only once `ClockWitnesses` has cleared the moment, and drop the lease when `clock_doubted_ms` moves.

@@ -33,7 +33,7 @@ A write that went ahead is lost if **all** keepers lose their disks, and the lea
 
 ## What it gains
 
-`build/log_bench`, with four nodes on four cores of a quiet machine. Each is the median of three runs, with their range.
+`build/log_bench`, with four nodes on four cores of a quiet machine, before the log's own tuning. A later build gave 5.1 and 2.45. Each is the median of three runs, with their range.
 
 | | One writer's median wait, ms |
 |---|---|
@@ -53,6 +53,6 @@ The real build passed those eight, seeds 1 to 4 and 15 of the 16 `leased_*` case
 
 ## Next
 
-- A commit still passes eight threads. The keepers' answers could go straight to the writer.
+- A commit still changes threads eight times. The keepers' answers could go straight to the writer.
 - A keeper's file grows with each write, so its sync commits the file system's journal. Zeros written ahead halve that in the log's files.
 - A slow keeper sets the pace, up to 50 ms a write. To leave it behind, it must be able to take several writes in one call.
