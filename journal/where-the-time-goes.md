@@ -59,3 +59,7 @@ The same kind of machine, with 6 GB of generated URLs each. These are the figure
 | On disk | 1% | 0 | **24%** | 0 |
 | Waiting for the plan; for other machines | **11%**; 3% | 0; 6% | 1%; 4% | 7%; 24% |
 | Why the last were last | Slower machines read and sorted last. The last owners had 6% more bytes | Up to 9% more to send | The same as the first night | Up to a fifth more CPU |
+
+## The early plan and kept slices, on 500 machines
+
+The question: do links stay full from the plan on when each owner gathers from 500 origins, and what does the job wait for then? The dip to 26 Mbit/s showed neither on 64 machines nor on the rig, so only full size can tell.
