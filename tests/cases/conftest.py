@@ -28,7 +28,8 @@ def pytest_addoption(parser):
 
 
 def pytest_collection_modifyitems(config, items):
-    part, most = config.getoption("--part"), config.getoption("--within")
+    # These are known only if this folder was named on the command line.
+    part, most = config.getoption("part", None), config.getoption("within", None)
 
     def is_wanted(item):
         is_quick = most is None or SECONDS.get(item.nodeid, 0) <= most
