@@ -63,3 +63,41 @@ The same kind of machine, with 6 GB of generated URLs each. These are the figure
 ## The early plan and kept slices, on 500 machines
 
 The question: do links stay full from the plan on when each owner gathers from 500 origins, and what does the job wait for then? The dip to 26 Mbit/s showed neither on 64 machines nor on the rig, so only full size can tell.
+
+One run of 4c1931d6, and then one of 0.9.0 on the same machines and keys: 3 TB of generated URLs, in the setting above. These keys pack less well than the earlier ones, and these machines were slower, so compare only within this table.
+
+**The table was not read back, so these runs are unchecked** beyond the digests that every commit compares. All 500 hosts began `ls` and `cat --part` at once. Each opens the table's 17,700 ranges at the leader, whose one core was then full for 70 s,
+and 407 hosts gave up after 20 s. The nodes were stopped before that was noticed. The reports were lost too, so 0.9.0 has only its client's waits and the kernels' counters. Next time stagger the readers, or mend that open.
+
+| Seconds | First night | Until mirrored | A merge of 0.1% | A merge of 2% |
+|---|---|---|---|---|
+| It took; its client waited | **188**; 191 | **308** | **14.0**; 17.0 | **34.9**; 38.7 |
+| 0.9.0's client waited | 216 | about 348 | 17.3 | 35.5 |
+| The limit: its bytes, spread evenly, at the links' full rate | **101** | 194 | 0.3 | 4.3 |
+| A core was busy for, on average | **143** | 185 | 4.3 | 17.5 |
+| A median process's CPU; 0.9.0's | 89; 86 | 109 | 2.3 | 12.5 |
+| Input read: half of the machines / 90% / the last | 18.5 / 27.2 / 41.8 | | 2.1 / 2.1 / 2.3 | 2.6 / 2.8 / 4.1 |
+| The plan is out | 28; in 0.9.0 about 55 | | 2.6 | 4.4 |
+| Sorted | 90 / 122 / **166** | | As read | As read |
+| Ranges done; or copies sent | 177 / 181 / 188 | 286 / 296 / 308 | 8.6 / 9.9 / 13.7 | 21.0 / 24.3 / **33.7** |
+| Up to the 90%: computing; sending; both | 16%; 19%; 52% | 2%; 78%; 11% | 33%; 0; 0 | 57%; 1%; 3% |
+| On disk | 2% | 0 | 2% | 0 |
+| Waiting for the listing; the plan; other machines | 2%; 4%; 6% | 0; 0; 9% | 18%; 8%; 39% | 8%; 8%; 24% |
+| A median disk, GiB read; written | 14.5; 8.0 | 17.3; 9.8 | 0.18; 0.008 | 0.77; 0.19 |
+| Why the last were last | Three machines needed 85 to 90 s of CPU to sort, where the median needed 50, and they own ranges too | A fifth more to send | A slower machine | Machines that needed 16 to 18 s of CPU, against 10 |
+
+| The first night's seconds, from | 0 | 20 | 40 | 60 | 80 | 100 | 120 | 140 | 160 | 180 | 200 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Mean Mbit/s received | 0 | 40 | 77 | 78 | 75 | 78 | 77 | 66 | 48 | | |
+| In 0.9.0 | 0 | 0 | 16 | 67 | 68 | 52 | 59 | 77 | 78 | 70 | 42 |
+| Mean core idle, % | 14 | 24 | 0 | 3 | 9 | 15 | 20 | 30 | 29 | | |
+| In 0.9.0 | 21 | 71 | 54 | 0 | 8 | 15 | 15 | 28 | 30 | 27 | 28 |
+
+Links now start 26 s sooner, and the dip is gone. That gives **0.88 of 0.9.0's time**, where the aim is 0.65. Waiting is down to an eighth, so what stands in the way is no longer mainly coordination:
+
+1. **The cores.** They are busy for 143 s, which is already above 0.65 of 0.9.0's time. 89 s are the process's, 22 were taken by the hosts, and the rest is the tunnel and kernel. This build had gained no CPU at this width.
+2. **Links carry 77 Mbit/s** in the exchange, even with a fifth of the core idle, and 90 in the mirror. A slice has about 60 KB and is a call of its own. At 90 the same bytes would take 19 s less.
+3. **No link is used for 30 s,** while the input is read. Only stages can mend that.
+4. **The last 45 s** have emptying links. No range can be merged until the three slowest sorts end, and the leader held back the small ranges until second 150.
+
+The merges gained nothing. The leader's passes were not what they waited for at this size. The verdict takes 1.1 to 1.3 s to be stored, and the counts end 1.3 s later. In the small merge cores are full for two seconds with only 37% in the process, perhaps for dialling 500 peers.
