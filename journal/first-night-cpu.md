@@ -27,6 +27,7 @@ Builds ran in turns, and figures are medians (ranges). Answers were checked in e
 
 That is `bench.rig --nodes 4 --mbit 0 --mirror never --clickhouse DIR`. *Now* also has that day's changes to the exchange.
 Among 500 origins, an owner took 6.1 to 6.4 s a GB of `urls` on AMD, before and after.
+At full size, on 500 real machines, a median process took 89 s against 86 with 0.9.0, in single runs, so **nothing was gained there**. Their disks were quick, and spills stayed raw. That run's table was not read back.
 
 ## Where the CPU goes
 
@@ -67,6 +68,7 @@ The job has no model yet, so the sort learns its own from its first MB. CDX line
 With fast disks the first takes 12 to 14 s. So **the aim of 1.15 times that is far off**: reading the input alone takes 8 s, before any key moves. Only stages that are sent while the rest is read can hide that.
 
 **The price** is about 1.2 s of CPU a GB to pack, which was idle, and up to as much to unpack, which is not. A disk that reads and writes at full rate at once gains less, and pays the same. So does a slow source such as S3.
+Training takes 6 to 18 MB beside the sort. Nodes of 232M, the smallest that train, peaked at 145 MB.
 
 The first trigger was the pace of direct writes (f9c0a34b, "Pack spilled lines by a model while the disk is slow"). It is blind on other file systems, and when the waiting falls on reads of the input.
 Wall time over CPU time would take a throttled core for a slow disk, so the wait for a core is subtracted.
