@@ -96,7 +96,9 @@ def job(options: Namespace) -> None:
 
 def read_back(options: Namespace) -> None:
     """On each host: reads its share of the table's parts. Name all input that went into the table."""
-    count = len(json.loads(run(_command(options, "ls", TABLE, "--json")))["parts"])
+    # `ls TABLE` has the leader describe every range, which hundreds of hosts at once would wait minutes for.
+    tables = json.loads(run(_command(options, "ls", "--json")))["tables"]
+    count = next(table["parts"] for table in tables if table["name"] == TABLE)
     numbers = range(options.index, count, options.count)
     parts = summarize([_command(options, "cat", TABLE, "--part", str(number)) for number in numbers], 2)
     found = {
