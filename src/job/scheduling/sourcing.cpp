@@ -129,7 +129,7 @@ SourceSet Sourcing::line_up_partly(const Cover& cover) {
 bool Sourcing::is_mostly_read() const {
   if (source_set_ || !ready_ || !ready_->is_open || !mostly_read_ms_) return false;
   const int64_t late_ms = job_.now_ms() - *mostly_read_ms_;
-  if (late_ms < std::max(heartbeat_ms(job_.nodes()) / 2, (*mostly_read_ms_ - began_ms_) / 8)) return false;
+  if (late_ms < std::max(heartbeat_ms(job_.nodes()) / 2, (*mostly_read_ms_ - began_ms_) / 16)) return false;
   const std::string& last_start =
       std::ranges::max_element(ready_->extents, {}, &SourceSet::Extent::first)->first;
   return std::ranges::all_of(ready_->extents, [&](const SourceSet::Extent& extent) {
@@ -356,6 +356,7 @@ void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
   const bool is_late =
       most_are_done && !job_.disturbed &&
       took_ms > std::lround(1.5 * usual_ms_per_weight() * sort.weight) + heartbeat_ms(job_.nodes());
+  if (is_late) late_sources_.insert(source);
   job_.picker.note_late(origin_of(source),
                         job_.now_ms() + (is_late ? 3 * overdue_limit_ms(job_.nodes()) : 0));
   ms_per_weight_.insert(std::ranges::upper_bound(ms_per_weight_, static_cast<double>(took_ms) / sort.weight),
@@ -396,6 +397,17 @@ std::set<NodeId> Sourcing::sorters(bool late) const {
     if (!late || sort.overdue) nodes.insert(origin_of(source));
   }
   return nodes;
+}
+
+// A machine that was slow to read will be slow to sort, and no range can end before it has. So it does
+// nothing else until then.
+void Sourcing::spare_late_sorters() {
+  std::erase_if(late_sources_, [&](uint64_t source) {
+    const auto found = job_.files.sources.find(source);
+    return found == job_.files.sources.end() || !found->second.open();
+  });
+  for (const uint64_t source : late_sources_)
+    job_.picker.note_late(origin_of(source), job_.now_ms() + (2 * survey_ms(job_.nodes())));
 }
 
 void Sourcing::sync_sources() {
@@ -443,6 +455,7 @@ void Sourcing::look(bool wanted) {
   next_look_ms_ = job_.now_ms() + survey_ms(job_.nodes());
   job_.blocked.clear();
   sync_sources();
+  spare_late_sorters();
   // More sources cost more slices, so a job that is short of bytes goes back to its first ones if it can.
   if (source_set_ && generation_ > 1 && job_.budget.surplus_bytes() < 0) {
     Cover first = cover(false);

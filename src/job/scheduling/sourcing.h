@@ -77,6 +77,7 @@ class Sourcing {
   void settle_sort(uint64_t source, const Outcome& outcome);
   double usual_ms_per_weight() const;
   void mark_overdue();
+  void spare_late_sorters();
   void sync_sources();
   void settle_sync(uint64_t source, const Outcome& outcome);
 
@@ -89,9 +90,10 @@ class Sourcing {
   size_t splits_sorted_ = 0;
   bool can_replace_ = true;
   size_t most_stand_ins_ = SIZE_MAX;
-  std::map<uint64_t, Sort> sorts_;  // by source
-  Ids sequels_;                     // of those, the ones that wait for the model
-  std::map<uint64_t, Sync> syncs_;  // by source
+  std::map<uint64_t, Sort> sorts_;   // by source
+  Ids sequels_;                      // of those, the ones that wait for the model
+  std::map<uint64_t, Sync> syncs_;   // by source
+  std::set<uint64_t> late_sources_;  // that took far longer to read than most, and are still open
   std::set<NodeId> retired_;
   std::set<NodeId> sorters_;               // that have been given a sort
   std::map<uint64_t, unsigned> failures_;  // by split
