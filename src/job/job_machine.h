@@ -21,8 +21,8 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   bool wants_plan() const {
-    return job_.plan_is_early || (job_.has_place && job_.plan_epoch == 0 && job_.budget.audited() &&
-                                  (!scheduler_ || scheduler_->has_pending()));
+    return job_.budget.audited() && (job_.plan_is_early || (job_.has_place && job_.plan_epoch == 0 &&
+                                                            (!scheduler_ || scheduler_->has_pending())));
   }
   // Null unless the plan should be made from these, without waiting for a source set.
   const SourceSet* early_sources() const {

@@ -26,7 +26,8 @@ class LeaderEnv {
   virtual Meter& meter() = 0;
 
   virtual void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) = 0;
-  virtual uint64_t held_plan_epoch(uint64_t job) = 0;  // 0 if this node has no plan for the job
+  // The latest that this node has for the job, with its epoch. That is 0 if it has none.
+  virtual std::pair<uint64_t, std::string> held_plan(uint64_t job) = 0;
 
   // The leader holds so much now, which its node must do without.
   virtual void take_memory(uint64_t bytes) = 0;

@@ -17,7 +17,7 @@ struct LeaderHost {
   Network& network;
   ClusterWatch& cluster;
   std::function<void(uint64_t job, uint64_t epoch, const std::string& plan)> share_plan;
-  std::function<uint64_t(uint64_t job)> held_plan_epoch;
+  std::function<std::pair<uint64_t, std::string>(uint64_t job)> held_plan;
   NodeId silent_leader = kNoNode;
   Ids long_absent{};
   SpillBudget& buffers;  // that give up what the leader holds
@@ -42,7 +42,7 @@ class NodeEnv : public LeaderEnv {
   void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) override {
     host_.share_plan(job, epoch, plan);
   }
-  uint64_t held_plan_epoch(uint64_t job) override { return host_.held_plan_epoch(job); }
+  std::pair<uint64_t, std::string> held_plan(uint64_t job) override { return host_.held_plan(job); }
   void take_memory(uint64_t bytes) override;
   void set_heartbeat_answer(std::string id_set) override;
   std::string heartbeat_answer() const override;

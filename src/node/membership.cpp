@@ -258,7 +258,7 @@ bool Membership::campaign(int64_t silence_ms) {
                   .network = node_.network,
                   .cluster = node_.cluster,
                   .share_plan = std::bind_front(&Plans::put, &node_.plans),
-                  .held_plan_epoch = std::bind_front(&Plans::latest_epoch, &node_.plans),
+                  .held_plan = std::bind_front(&Plans::latest_stored, &node_.plans),
                   .silent_leader = silent ? last_leader_ : departed_.load(),
                   .long_absent = long_absent(),
                   .buffers = node_.buffers};

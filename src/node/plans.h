@@ -35,6 +35,10 @@ class Plans {
   uint64_t latest_epoch(uint64_t job) { return latest(job).first; }
   // With that plan, which may be null. One of epoch 0 has only the model.
   std::pair<uint64_t, std::shared_ptr<const Loaded>> latest(uint64_t job);
+  std::pair<uint64_t, std::string> latest_stored(uint64_t job) {
+    const auto [epoch, loaded] = latest(job);
+    return {epoch, loaded ? loaded->stored : ""};
+  }
 
  private:
   // All who wait for a plan wake at once. Behind a lock, threads of low priority would hold up the rest.

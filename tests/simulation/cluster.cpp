@@ -83,9 +83,9 @@ class SimulatedCluster::Env : public LeaderEnv {
   void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) override {
     owner_.hooks_.running(false, [&] { owner_.nodes_.share_plan(self, job, epoch, plan); });
   }
-  uint64_t held_plan_epoch(uint64_t job) override {
+  std::pair<uint64_t, std::string> held_plan(uint64_t job) override {
     const auto& held = owner_.nodes_[self].plan_epochs;
-    return held.contains(job) ? held.at(job) : 0;
+    return {held.contains(job) ? held.at(job) : 0, ""};
   }
   void take_memory(uint64_t bytes) override {
     owner_.most_memory_bytes_ = std::max(owner_.most_memory_bytes_, bytes);

@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "protocol/segment_names.h"
+#include "protocol/source_news.h"
 #include "protocol/timing.h"
 #include "simulation/nodes.h"
 
@@ -159,6 +160,7 @@ bool SimulatedNodes::follow_sources(const Shared& task) {
   if (told.version() <= std::max(task->id, task->sources_version)) return true;
   task->sources_version = told.version();
   pb::RunRange& run = *task->request.mutable_run_range();
+  if (!run.awaits_sources() && can_keep(*task->pulling, told)) return true;
   if (told.plan_epoch() > run.plan_epoch()) {
     const Bounds bounds = bounds_of(*task);
     const auto [first, last] = job.splitters.at(told.plan_epoch()).ranges_within(bounds.from, bounds.to);

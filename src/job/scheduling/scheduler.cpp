@@ -364,6 +364,15 @@ std::string Scheduler::obstacle() const {
   return reason;
 }
 
+// Its plan went with the last leader, or its session with an origin that has restarted. That is no fault of
+// the node, the link or the range.
+bool Scheduler::is_blameless(const Work& work, const Error& error, NodeId culprit) const {
+  if (!work.is_attempt) return false;
+  if (error.fault() == Fault::kStale) return epoch_of(work.attempt) != job_.epoch;
+  return error.fault() == Fault::kUnreachable && job_.world.up(culprit) &&
+         job_.world.nodes[culprit].born_ms > work.started_ms;
+}
+
 void Scheduler::settle(const Work& work, const Outcome& outcome) {
   Range& range = ranges_[work.range];
   std::erase(range.work, &work);
@@ -385,9 +394,8 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
     job_.picker.note_success(work.node);
     if (early_mirror_ && work.is_attempt)
       early_mirror_->note_segment(work.node, work.attempt, work.weight, outcome.free_bytes);
-  } else if (work.is_attempt && outcome.error->fault() == Fault::kStale &&
-             epoch_of(work.attempt) != job_.epoch) {
-    job_.disturbed = true;  // its plan went with the last leader, which is no fault of the node or the range
+  } else if (is_blameless(work, *outcome.error, outcome.culprit)) {
+    job_.disturbed = true;
   } else if (!work.called_off) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
     if (work.protects && job_.world.up(outcome.culprit))

@@ -101,6 +101,7 @@ class Scheduler {
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
+  bool is_blameless(const Work& work, const Error& error, NodeId culprit) const;
   void settle(const Work& work, const Outcome& outcome);
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
@@ -165,6 +166,7 @@ class Scheduler {
   Coverage coverage_{{}, splitters_};
   std::optional<uint64_t> paid_slices_;  // the surplus has had room for so many
   uint64_t sources_mark_ = 0;            // tells one source set from another
+  uint64_t set_mark_ = 0;                // the part of that which is for its members
   bool has_news_ = false;                // for some owner
   int64_t next_news_ms_ = 0;
   OwnerPace pace_{job_};

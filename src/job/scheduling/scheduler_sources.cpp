@@ -31,10 +31,11 @@ void Scheduler::set_sources(const SourceSet& source_set) {
   const bool is_same =
       priced_ && priced_->sources == source_set.sources && priced_->missing == source_set.missing;
   const bool has_same_credit = is_same && priced_->credit == source_set.prefix_credit;
+  if (!is_same) set_mark_ = checksum(source_set.set.SerializeAsString());
   // It is never 0, which stands for an unknown set.
   const uint64_t mark =
-      (is_same ? sources_mark_ & ~uint64_t{1} : 2 + (4 * checksum(source_set.set.SerializeAsString()))) +
-      (is_final(source_set) ? 1 : 0);
+      checksum(to_id_set(source_set.spare).SerializeAsString(), set_mark_ + (is_final(source_set) ? 1 : 0)) |
+      1;
   has_news_ |= std::exchange(sources_mark_, mark) != mark;
   if (has_same_credit) return;
   priced_ = {source_set.sources, source_set.missing, source_set.prefix_credit};
@@ -80,6 +81,7 @@ void Scheduler::tell_owners(const SourceSet& source_set) {
     told.set_version(version);
     *told.mutable_source_set() = source_set.set;
     if (is_final(source_set)) *told.mutable_input() = source_set.input;
+    if (!source_set.spare.empty()) *told.mutable_spare() = to_id_set(source_set.spare);
     told.set_plan_epoch(plan_.least_epoch());
     job_.budget.charge(call_cost_bytes(told.ByteSizeLong()));
     NodeCommand& command = job_.commands.emplace_back(owner);

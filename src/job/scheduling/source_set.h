@@ -24,6 +24,7 @@ struct SourceSet {
   uint64_t split_list_bytes = 0;  // in the sources' metadata
   uint64_t base_keys = 0;         // that take part as one more source, if the plan joins the base's ranges
   bool is_open = false;           // some are, so the credit will grow
+  Ids spare;                      // others that attempts may be using, and need not give up
   // How many more are expected. `front_coded_bytes` has a guess for them, and nothing else does.
   uint64_t missing = 0;
   bool is_complete() const { return missing == 0; }

@@ -401,7 +401,7 @@ std::set<NodeId> Sourcing::sorters(bool late) const {
 
 // A machine that was slow to read will be slow to sort, and no range can end before it has. So it does
 // nothing else until then.
-void Sourcing::spare_late_sorters() {
+void Sourcing::hold_back_late_sorters() {
   std::erase_if(late_sources_, [&](uint64_t source) {
     const auto found = job_.files.sources.find(source);
     return found == job_.files.sources.end() || !found->second.open();
@@ -438,8 +438,24 @@ void Sourcing::settle_sync(uint64_t source, const Outcome& outcome) {
     job_.failure = outcome.error->what();
 }
 
+// After a race or under a new leader there may be two ways to cover the input, and a switch would cost bytes.
+void Sourcing::note_spare_sources(SourceSet& source_set) const {
+  source_set.spare.clear();
+  for (const auto& [source, metadata] : job_.files.sources) {
+    if (metadata.input().totals().keys() == 0 || std::ranges::binary_search(source_set.sources, source))
+      continue;
+    const NodeId origin = origin_of(source);
+    const bool may_return = !job_.world.up(origin) && (job_.expects_return || job_.awaited.contains(origin));
+    if (readable(source) || may_return) source_set.spare.push_back(source);
+  }
+}
+
 void Sourcing::advance(bool wanted) {
   look(wanted);
+  if (std::exchange(has_looked_, false) && job_.follows_sources()) {
+    if (source_set_) note_spare_sources(*source_set_);
+    if (ready_) note_spare_sources(*ready_);
+  }
   send_sequels();
 }
 
@@ -452,10 +468,11 @@ void Sourcing::look(bool wanted) {
   const bool changed = versions != seen_versions_ && (source_set_ || sorts_.size() < 16);
   if (!changed && job_.now_ms() < next_look_ms_) return;
   seen_versions_ = versions;
+  has_looked_ = true;
   next_look_ms_ = job_.now_ms() + survey_ms(job_.nodes());
   job_.blocked.clear();
   sync_sources();
-  spare_late_sorters();
+  hold_back_late_sorters();
   // More sources cost more slices, so a job that is short of bytes goes back to its first ones if it can.
   if (source_set_ && generation_ > 1 && job_.budget.surplus_bytes() < 0) {
     Cover first = cover(false);

@@ -77,7 +77,8 @@ class Sourcing {
   void settle_sort(uint64_t source, const Outcome& outcome);
   double usual_ms_per_weight() const;
   void mark_overdue();
-  void spare_late_sorters();
+  void note_spare_sources(SourceSet& source_set) const;
+  void hold_back_late_sorters();
   void sync_sources();
   void settle_sync(uint64_t source, const Outcome& outcome);
 
@@ -104,6 +105,7 @@ class Sourcing {
   uint64_t free_names_bytes_ = job_.record.nodes() * PlanBudget::kAllowanceBytes / 2;
   uint64_t first_joined_source_ = 0;  // sources are joined once at most
   std::tuple<uint64_t, uint64_t, uint64_t, int> seen_versions_;
+  bool has_looked_ = false;  // in this turn
   int64_t next_look_ms_ = 0;
 };
 

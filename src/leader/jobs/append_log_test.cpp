@@ -15,7 +15,7 @@ struct ClockOnly : LeaderEnv {
   void disconnect(NodeId /*node*/) override {}
   Meter& meter() override { std::abort(); }
   void share_plan(uint64_t /*job*/, uint64_t /*epoch*/, const std::string& /*plan*/) override {}
-  uint64_t held_plan_epoch(uint64_t /*job*/) override { return 0; }
+  std::pair<uint64_t, std::string> held_plan(uint64_t /*job*/) override { return {}; }
   void take_memory(uint64_t /*bytes*/) override {}
   void write_log(std::string_view /*event*/, std::string_view /*message*/) override {}
 

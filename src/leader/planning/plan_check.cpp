@@ -1,16 +1,12 @@
 #include "leader/planning/plan_check.h"
 
 #include "exchange/planning/heavy_ranges.h"
+#include "job/planning/sizing.h"
 
 namespace prefixsort {
 
-PlanCheck::PlanCheck(RunningJob& job, pb::TakeSample sampling, uint64_t sampled_weight, uint64_t missing,
-                     pb::SharedPlan shared)
-    : job_(job),
-      sampling_(std::move(sampling)),
-      sampled_weight_(sampled_weight),
-      expected_sources_(missing),
-      shared_(std::move(shared)) {
+PlanCheck::PlanCheck(RunningJob& job, std::optional<pb::SharedPlan> shared)
+    : job_(job), shared_(std::move(shared)) {
   job.plan_is_early = true;
 }
 
@@ -19,12 +15,14 @@ void PlanCheck::begin(const SourceSet& source_set) {
   prices_.emplace(source_set, job_.shape());
   *job_.report.mutable_input() = source_set.input;
   Ids late;
-  std::ranges::set_difference(source_set.sources, to_ids(sampling_.sources()), std::back_inserter(late));
-  // The plan has paid for the samples of the sources that it expected.
-  const uint64_t unexpected = late.size() - std::min<uint64_t>(late.size(), expected_sources_);
-  if (late.empty() || !job_.budget.pay(unexpected * sampling_.max_bytes())) return void(late_.emplace());
+  std::ranges::set_difference(source_set.sources, to_ids(job_.report.early_plan().sampled_sources()),
+                              std::back_inserter(late));
   pb::Request request;
-  pb::TakeSample& take = *request.mutable_take_sample() = sampling_;
+  pb::TakeSample& take = *request.mutable_take_sample() =
+      size_job(source_set, job_.shape(), job_.record.spec().optimize_cpu()).sampling;
+  if (late.empty() || !shared_ || !job_.budget.can_stake(late.size() * take.max_bytes()))
+    return void(late_.emplace());
+  job_.budget.charge(late.size() * take.max_bytes());
   *take.mutable_sources() = to_id_set(late);
   take.clear_proof_ms();
   job_.call(job_.leader, request, 0, [this](const Reply& reply) {
@@ -36,12 +34,13 @@ void PlanCheck::begin(const SourceSet& source_set) {
 // Takes longer pieces until the budget and the leader's memory have room for them.
 bool PlanCheck::split(const KeyList& late) {
   MemoryBudget& memory = job_.context.memory;
-  for (double most_means = 1; job_.plan && prices_; most_means *= 2) {
-    SplitPlan split = split_heavy_ranges(*job_.plan, sampled_weight_, late, most_means);
+  for (double most_means = 1; job_.plan && prices_ && shared_; most_means *= 2) {
+    SplitPlan split =
+        split_heavy_ranges(*job_.plan, job_.report.early_plan().sampled_weight(), late, most_means);
     if (split.heavy.empty()) break;
     const uint64_t ranges = split.plan.weights_size();
     const uint64_t plan_bytes = (split.plan.splitters().size() * prices_->splitter_copies()) +
-                                (shared_.models().ByteSizeLong() * prices_->plan_copies());
+                                (shared_->models().ByteSizeLong() * prices_->plan_copies());
     if (ranges > std::max<uint64_t>(memory.most_ranges(), 2 * job_.record.nodes()) ||
         !job_.budget.can_split(split.heavy, ranges - split.pieces.size(), plan_bytes))
       continue;
@@ -50,7 +49,7 @@ bool PlanCheck::split(const KeyList& late) {
                           job_name(job_.record.id()), ranges - split.pieces.size() + split.heavy.size(),
                           split.heavy.size());
     memory.reserve(job_.record.id(), memory.job_bytes(ranges));
-    split.plan.set_least_epoch(job_.plan_epoch + 1);
+    split.plan.set_least_epoch(first_plan_epoch(job_.epoch) + 1);
     *job_.plan = std::move(split.plan);
     job_.pieces = std::move(split.pieces);
     return true;
@@ -64,15 +63,14 @@ bool PlanCheck::advance() {
   const bool is_split = split(*late_);
   Records::Change change;
   if (is_split && job_.plan) change.put("plan", job, *job_.plan);
-  // A later leader cannot learn from a node that is lost what it has read.
-  const bool has_report =
-      job_.budget.pay((job_.report.ByteSizeLong() + PlanBudget::kTaskBytes) * (job_.keepers + 2));
-  if (has_report) change.put_report(job, job_.report);
-  if (is_split || has_report) job_.context.records.write(change, job_.charge());
-  if (is_split && job_.plan) {
-    shared_.set_splitters(job_.plan->splitters());
+  // Before any owner is told that it may merge. The report now also has what each node has read.
+  job_.report.clear_early_plan();
+  job_.budget.charge(job_.report.ByteSizeLong() * (job_.keepers + 2));
+  job_.context.records.write(change.put_report(job, job_.report), job_.charge());
+  if (is_split && job_.plan && shared_) {
+    shared_->set_splitters(job_.plan->splitters());
     job_.context.host.share_plan(job, job_.plan_epoch = job_.plan->least_epoch(),
-                                 shared_.SerializeAsString());
+                                 shared_->SerializeAsString());
   }
   job_.plan_is_early = false;
   return true;

@@ -8,13 +8,12 @@ namespace prefixsort {
 constexpr uint64_t first_plan_epoch(uint64_t leader_epoch) { return 2 * leader_epoch; }
 
 // An early plan has seen most of the input. This samples the rest once it is read, and splits the ranges that
-// it overloads. A failed call, a lack of bytes or a change of leader leaves the plan as it is, which costs
-// only balance.
+// it overloads. The job's stored report says whether that is still to be done, so the next leader knows.
+// A failed call or a lack of bytes leaves the plan as it is, which costs only balance.
 class PlanCheck {
  public:
-  // `sampling` is the request that the plan was made by, when so many sources were `missing`.
-  PlanCheck(RunningJob& job, pb::TakeSample sampling, uint64_t sampled_weight, uint64_t missing,
-            pb::SharedPlan shared);
+  // Open attempts have slices that are packed by the model of `shared`, so nothing is split without it.
+  PlanCheck(RunningJob& job, std::optional<pb::SharedPlan> shared);
 
   // Does nothing if it has begun already.
   void begin(const SourceSet& source_set);
@@ -25,10 +24,7 @@ class PlanCheck {
   bool split(const KeyList& late);
 
   RunningJob& job_;
-  pb::TakeSample sampling_;
-  uint64_t sampled_weight_;
-  uint64_t expected_sources_;
-  pb::SharedPlan shared_;
+  std::optional<pb::SharedPlan> shared_;
   std::optional<PlanBudget> prices_;  // once it has begun
   std::optional<KeyList> late_;
 };

@@ -16,8 +16,10 @@ Planner::Planner(RunningJob& job) : job_(job) {
   if (!job.plan) return;
   job.context.memory.reserve(job.record.id(), job.context.memory.job_bytes(job.plan->weights_size()));
   // The nodes may still have the last leader's text model, and then none need be trained and sent anew.
-  const uint64_t held = job.context.host.held_plan_epoch(job.record.id());
+  const auto [held, shared] = job.context.host.held_plan(job.record.id());
   job.plan_epoch = held >= job.plan->least_epoch() ? held : 0;
+  if (job.report.has_early_plan())
+    check_.emplace(job, held != 0 ? std::optional(parse<pb::SharedPlan>(shared)) : std::nullopt);
 }
 
 ClusterShape Planner::shape() const {
@@ -190,9 +192,7 @@ bool Planner::advance() {
   job_.context.host.share_plan(job_.record.id(), job_.plan_epoch, shared.SerializeAsString());
   if (is_ordered_ && job_.follows_sources() && draft.source_set.is_complete())
     homes_.emplace(job_, draft.source_set, *job_.plan);
-  if (!draft.source_set.is_complete())
-    check_.emplace(job_, draft.sizing.sampling, draft.sample.total_count(), draft.source_set.missing,
-                   std::move(shared));
+  if (job_.report.has_early_plan()) check_.emplace(job_, std::move(shared));
   draft_.reset();
   job_.report.set_planned_ms(job_.age_ms());
   return true;
@@ -251,6 +251,10 @@ void Planner::store(Draft& draft) {
   const uint64_t bytes = memory.job_bytes(draft.plan->weights_size());
   if (!memory.admits(job_.record.spec(), bytes)) return;
   const uint64_t job = job_.record.id();
+  if (!draft.source_set.is_complete()) {
+    *job_.report.mutable_early_plan()->mutable_sampled_sources() = draft.source_set.set;
+    job_.report.mutable_early_plan()->set_sampled_weight(draft.sample.total_count());
+  }
   // A later leader cannot learn from a node that is lost what it has read.
   Records::Change change;
   change.put("plan", job, *draft.plan).put_report(job, job_.report);

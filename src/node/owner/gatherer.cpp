@@ -2,12 +2,18 @@
 
 #include <filesystem>
 
+#include "protocol/source_news.h"
+
 namespace prefixsort {
 namespace {
 
-bool applies_to(const pb::SetSources* sources, const RangeAttempt& attempt) {
-  return sources != nullptr && attempt.command.follows_sources() &&
-         sources->version() > std::max(attempt.command.attempt(), attempt.sources_version);
+// Whether the attempt must take these sources. It looks at each version once.
+bool must_follow(const pb::SetSources* sources, RangeAttempt& attempt) {
+  if (sources == nullptr || !attempt.command.follows_sources() ||
+      sources->version() <= std::max(attempt.command.attempt(), attempt.sources_version))
+    return false;
+  attempt.sources_version = sources->version();
+  return attempt.command.awaits_sources() || !can_keep(to_ids(attempt.command.source_set()), *sources);
 }
 
 const pb::IdSet& sources_of(const pb::SetSources& sources, uint32_t range) {
@@ -25,7 +31,6 @@ void follow(NodeContext& node, const pb::SetSources& latest, RangeAttempt& attem
     command.set_plan_epoch(latest.plan_epoch());
     command.set_range(*range);
   }
-  attempt.sources_version = latest.version();
   *command.mutable_source_set() = sources_of(latest, command.range());
   *command.mutable_input() = latest.input();
   command.set_awaits_sources(!latest.has_input());
@@ -144,8 +149,9 @@ bool Gatherer::gather(RangeAttempt& attempt, const pb::SetSources* latest) {
   KeptSlices& kept = *attempt.kept;
   for (const SliceChannel::Answer& answer : attempt.channel->take_answers()) kept.add(answer);
   if (kept.is_complete() && !attempt.command.awaits_sources()) return true;
-  const bool has_new_sources = kept.asked_slices() == 0 || applies_to(latest, attempt);
-  if (applies_to(latest, attempt)) follow(node_, *latest, attempt);
+  const bool follows = must_follow(latest, attempt);
+  const bool has_new_sources = kept.asked_slices() == 0 || follows;
+  if (follows) follow(node_, *latest, attempt);
   // A call to this node takes no room in the window, so it would drive the sort far ahead of the link.
   const auto is_local = [&](uint64_t source) { return origin_of(source) == node_.self.node; };
   const bool asks_here = kept.complete_slices() > 0 || std::ranges::all_of(kept.sources(), is_local);
@@ -160,8 +166,7 @@ bool Gatherer::gather(RangeAttempt& attempt, const pb::SetSources* latest) {
 void Gatherer::hand_over(const std::shared_ptr<RangeAttempt>& attempt, const std::shared_ptr<Job>& job) {
   attempt->channel->end_gathering([&its = *job, &attempt = *attempt]() -> std::optional<Ids> {
     const std::lock_guard lock(its.mutex);
-    if (!applies_to(its.value.sources.get(), attempt)) return std::nullopt;
-    attempt.sources_version = its.value.sources->version();
+    if (!must_follow(its.value.sources.get(), attempt)) return std::nullopt;
     return to_ids(sources_of(*its.value.sources, attempt.command.range()));
   });
   const size_t whole = attempt->kept->goes_by_heads() ? 0 : 1;

@@ -1,5 +1,5 @@
-"""One of six nodes runs an eighth of the time during a first night on local input, and another restarts as the
-job begins. No node may end up with over twice its share of the table, least of all the slow one. In the
+"""One of six nodes runs an eighth of the time during a first night on local input, and another restarts as
+the job begins. No node may end up with over twice its share of the table, least of all the slow one. In the
 control nothing restarts."""
 
 import os
