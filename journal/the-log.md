@@ -63,7 +63,7 @@ A sync of 10 KB took 0.39 ms at a file's end, 0.30 into allocated blocks, 0.10 i
 
 A model checks that a post is on enough machines when it commits, is stored once, and never commits after a refusal. Each read must have every post that was committed when it began, whole, and none that is not. The catalogue is a model too: majorities, fences, and writes that reach only some keepers.
 
-The usual 60 seeds take two seconds.
+The usual 60 seeds take two seconds. Seeds 0 to 19,999 pass, with 2.1 million confirmed posts, 0.9 million refused ones and 31 million reads. Of those, 8 million were under a lease, and 6.5 million had no leader.
 
 **It found a bug that loses posts, twice.** In seed 17 a copy failed its check on a passing fault of its disk. The repairer struck it off for a new one on the machine of the other copy, which was down, and that machine was then destroyed.
 The first fix kept a copy listed until the others were enough, and passed 6,000 seeds. In seed 16,264 one of those others had not been checked yet, and was damaged. Now no copy is ever struck off, which is also less code.
@@ -71,7 +71,7 @@ The first fix kept a copy listed until the others were enough, and passed 6,000 
 **Twelve bugs are planted round the classes in every run,** such as a disk that does not sync, no fence, and a lease that is trusted too long. Each is found within 20 seeds.
 Eighteen more were planted in the classes' own lines, once. The seeds found 16: 15 of them by seed 50, and one at seed 495. A directed test covers the one that forgot to note dropped ids. The last took out a rule that was not needed, so that rule is gone.
 
-The tests also pass under the address and undefined-behaviour sanitizers, and those of the sorted lines under the thread sanitizer.
+An earlier build's tests also passed under the address and undefined-behaviour sanitizers, and those of the sorted lines under the thread sanitizer.
 
 ## Not tested
 

@@ -86,7 +86,7 @@ A holder may thus have lines whose fate it does not know. A read waits only if i
 **The leader's link is the limit.** It sends each post to three replicas, packed, and each line to three holders, unpacked: 1.4 Mbit a post. Simulated at 100 Mbit/s, 50 posts a second took 18 ms and 70 took 300. None of these ways out was tried:
 
 - Feed only the holder that a range's look-ups go to. The others read the log when they are needed.
-- Pack the news.
+- Pack the news. An answer has about four lines, and zstd makes 0.47 of those, or 0.32 of 120. That costs the leader's thread.
 - Let the replicas feed the holders, and the leader only say the end.
 
 If the leader dies within a commit, and a keeper is down too, the rest may not be able to tell whether it stands. Look-ups of that group's lines then wait for the next leader.
