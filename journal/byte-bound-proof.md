@@ -111,6 +111,20 @@ also come from all that is proven: 15/8 of C or of the finished ranges' prefixes
 A late call stays open, so a pause or a cut repeats nothing. A second try through a relay is paid from the allowance before it goes, and is not tried in the first 8 s of a cut unless
 the surplus could pay for the whole range again. Several requests share a call only if they are prepaid or are tails, because the origin may leave one unanswered, and keys pay for their request only once.
 
+### Attempts follow their sources
+
+A first night's attempt may [begin without some sources](planning-early.md), and go on when one is replaced.
+
+| What | Paid from |
+|---|---|
+| An early plan | The credit of the sources that are ready. It prices a slice of every range for each source that is expected |
+| More slices than that | The surplus. Open attempts are told of them only while it is not negative |
+| What an attempt had from a source that it drops | Its allowance, before it asks the sources that take that one's place. So the range's keys still pay for one slice each |
+| Late samples, split ranges, the second plan, samples to find where ranges lie, and the messages that change sources | The surplus |
+| The attempt at a range that is split | The surplus. Until it is settled, the pieces cannot fund themselves |
+
+The message with the final sources, and the report that records the check of an early plan, are charged even if the surplus is negative.
+
 ### Attempts are not thrown away
 
 An attempt that is stopped has wasted its heads. So an owner keeps calling a silent origin until the leader stops it, and the
@@ -134,7 +148,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
 - The framing of a call is at most 100 bytes and a handshake 500. Under TLS a bare call measures 52 bytes, before the
   messages' own fields, and a handshake 496.
 - Some small costs are not reserved beforehand, and must fit what the nodes' 28 KiB leave over: 16 audits of 600 bytes a node since one last found the counts within what is proven, and
-  three sorts for each new leader, a write that a keeper gets again, the second hop of a relayed command or plan, and more rounds of counts.
+  three sorts for each new leader, the final sources and the report after an early plan, a write that a keeper gets again, the second hop of a relayed command or plan, and more rounds of counts.
 - An audit cannot see bytes that were lost on their way from a node that is down, nor those between two such nodes. The next audit
   after their return does.
 - The cluster has at most 100 keepers.

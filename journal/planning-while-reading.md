@@ -1,6 +1,7 @@
 # Planning while reading
 
 **It was built, gained nothing, and was removed.** The design lives in commit 719f1f52, with the protocol's part in 95dcb317. A source opens only when all of its input is read.
+The plan [no longer waits](planning-early.md) for the slowest nodes.
 
 ## The problem
 

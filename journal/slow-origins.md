@@ -54,6 +54,8 @@ The last row shows what idle CPU buys. Without the model a node used 18% of its 
 
 ## The rules for handing out ranges
 
+[planning-early.md](planning-early.md) and [one-measure-of-speed.md](one-measure-of-speed.md) have what changed since.
+
 A range is asked only of sources whose first and last keys span it, so sorted input costs a slice or two a range.
 Ranges go out on demand, but a node takes no more than 1.3 times the mean (1.2 with few ranges), recovery files included, unless the others have
 taken none for a second or a fault has struck. With under three ranges a node, all are made equal. Ranges are never

@@ -1,6 +1,7 @@
 # What one bad node costs
 
 [dead-links.md](dead-links.md) and [owner-health.md](owner-health.md) have what changed since: earlier relays, one rule for races, and no gathering of keys.
+[one-measure-of-speed.md](one-measure-of-speed.md) replaces the rules for slow origins.
 
 **The aim.** One node killed, paused, cut off or slowed tenfold at the worst moment should cost at most 1.25 times
 the fault-free time, for a job of a minute or more. `bench/fault_timing.py` runs 2 GB of `urls` on 16 nodes at
