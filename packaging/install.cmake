@@ -38,7 +38,7 @@ install(FILES ${CMAKE_BINARY_DIR}/changelog.gz TYPE DOC)
 # As in the repository, so that the manual's links work.
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
 install(DIRECTORY docs journal TYPE DOC)
-foreach(folder bench src/format/legacy src/leader tests/cases tests/faults tests/recorder)
+foreach(folder bench src/format/legacy src/leader src/log tests/cases tests/faults tests/recorder)
   install(FILES ${folder}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder})
 endforeach()
 
