@@ -171,5 +171,6 @@ def test_nights_are_sifted_again_once_a_merges_hidden_keys_are_dropped(shared_cl
     chain.take_down(host(1))
     chain.rewrite()
     chain.merge(chain.new_keys(300) + chain.new_keys(10, host=1))
-    assert "takedowns" in chain.rewrite()["hashes_unused"]
+    assert chain.rewrite()["hashes_unused"] == ""  # the holders drop them, so the hashes outnumber the table
+    assert "not every node had the hashes" in chain.rewrite()["hashes_unused"]
     assert chain.rewrite()["hashes_unused"] == ""

@@ -29,7 +29,7 @@ BUGS = {
          "if (command.target != kNoNode) run.set_recovery_target(command.target);": ""},
     ),
     "commit-without-asking": ("leader/jobs/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
-    "prefix-sum-ignores-boundaries": ("job/budget/tally.cpp", {"lengthen(first, lcp);": ""}),
+    "prefix-sum-ignores-boundaries": ("job/copies/prefix_sum.cpp", {"lengthen(next.first_, lcp);": ""}),
     "removal-is-forgotten": ("leader/tables/table_changes.cpp", {".put_table(name, {})": ""}),
     "input-is-not-fixed": (
         "node/listing/job_lists.cpp",
