@@ -8,6 +8,11 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 | Entry | Decision |
 |---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job's time beside its limit, phase by phase, after each big change |
+| [planning-early](planning-early.md) | Planning before the slowest reader, attempts that follow their sources, splitting late ranges, and mirroring before the commit |
+| [gathering-slices](gathering-slices.md) | Owners keep slices for all open ranges; why links were not full, and what filled them |
+| [one-measure-of-speed](one-measure-of-speed.md) | The leader's measure of each machine's speed; times with several slow machines; keeping ordered keys at home |
+| [first-night-cpu](first-night-cpu.md) | Gathers on Intel's cores, packed spills for slow disks, and a dozen tries that gained nothing |
 | [pulling-slices](pulling-slices.md) | One puller makes a node's calls, and a slow node is sent no extra work |
 | [smaller-wire](smaller-wire.md) | What left the network layer and the slice's path, and what stayed |
 | [data-path](data-path.md) | A key's path, the roofline of each pass, and what each change saved |
@@ -45,6 +50,11 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 | Entry | Decision |
 |---|---|
+| [following-the-change](following-the-change.md) | A small merge or removal costs only its own ranges, in the leader and in the holders |
+| [larger-ranges](larger-ranges.md) | A deep table's ranges have a quarter of a node's memory; the roofline of a new key; what a wide merge waits for |
+| [reconciler](reconciler.md) | One reconciler for each table replaces the repairer and the rebalancer; what is left for three copies |
+| [remembered-removals](remembered-removals.md) | Removed keys leave keyed hashes in the catalogue, which origins check a submit against |
+| [takedowns-in-the-feed](takedowns-in-the-feed.md) | `diff` ends with `!` lines, found from what each commit records |
 | [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
 | [backups](backups.md) | Spans of keys with chains of changes, and numbered indexes in place of a lock |
 | [diff](diff.md) | A holder adds up the deltas between two versions |
@@ -104,6 +114,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 | Entry | Decision |
 |---|---|
+| [other-indexers](other-indexers.md) | Look-ups make Browsertrix's keys too; takedowns put each line's key into the standard form |
+| [other-servers-and-clients](other-servers-and-clients.md) | S3 answers are known by their fields; empty objects are copied on Garage; clients are probed by their answer's first bytes |
 | [input](input.md) | Each node lists files for itself, and checks input roots on the open file |
 | [sharing-input](sharing-input.md) | Borders between shares move to the ends of files that are dear to cut |
 | [s3](s3.md) | A small S3 client of our own, and exports that nodes write into a draft |
@@ -129,6 +141,10 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 | Entry | Decision |
 |---|---|
+| [the-log](the-log.md) | A replicated log for posts: built and simulated, and not yet in use |
+| [where-the-log-ends](where-the-log-ends.md) | Five ways for a read to learn where the log ends, among 500 nodes |
+| [writing-ahead-of-etcd](writing-ahead-of-etcd.md) | Why only the log's commits skip etcd's round |
+| [wiring-in-the-log](wiring-in-the-log.md) | Each place to change for appends by the log, what gets deleted, and the traps |
 | [catalog](catalog.md) | Keepers sync each write beside etcd, which can lose one |
 | [going-back-in-time](going-back-in-time.md) | Quorums that survive one restored machine, and why three machines must wait |
 | [changing-a-cluster](changing-a-cluster.md) | Replacing keepers, passing on the cluster file and rotating secrets while it runs |
@@ -142,6 +158,9 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 | Entry | Decision |
 |---|---|
+| [job-explain](job-explain.md) | Nodes keep a log of their links, cores and disks, and the client asks for it |
+| [full-size-rig](full-size-rig.md) | Slow cores and disks on one machine, checked against 64 real ones |
+| [real-storage-in-simulation](real-storage-in-simulation.md) | The real store and keepers under the simulated leader; which planted bugs that finds |
 | [fault-testing](fault-testing.md) | Faults strike real processes, and a separate checker judges what clients saw; the runs of each release |
 | [checking-the-new-night](checking-the-new-night.md) | The promises under faults, on packed runs, stages, tiers and bundles |
 | [checking-reads-and-appends](checking-reads-and-appends.md) | The promises under faults, on leased reads, appends, tokens and views |
