@@ -29,7 +29,7 @@ A seed takes about 0.2 s of CPU, against 0.03 s on the model disk, so 100 run by
 
 ## Planted bugs
 
-Each was planted by itself. The figures are the seeds that failed, first under the repairer and rebalancer of 0.9.0, and then under the reconciler. A fault was added in between, so those are not the same runs. A dash is not run.
+Each was planted by itself. The figures are the seeds that failed, first under the repairer and rebalancer of 0.9.0, and then under the reconciler. A fault was added in between, so those are not the same runs. A dash is not run. Since then each chain has been given one more rot, beside new racks.
 
 | Bug | Old code, of 100 | New, of 100 | New, of 400 more |
 |---|---|---|---|
@@ -70,7 +70,7 @@ The fourth needs a rotten layer on just the node that a repair then picks. The k
 | Likewise | A spread version gave up a drained node's copy of a segment that a later version shared, which has no runs to rest on. `DeletionGuard` refused that. 1 of 1,000 seeds |
 | The judge | In 2 of 800 seeds a merge committed within 10 ms of another check that found rot in its base, before the node had listed that. Nobody could have known, so such damage counts as coming just after the commit |
 
-It has found no bug in the store or the keepers, in over a thousand seeds.
+It has found no bug in the store or the keepers, and seeds 0 to 1,599 now pass.
 
 ## What it cannot see
 

@@ -37,7 +37,25 @@ Nothing is stored. The wanted set is the best of the present holders, and a vaca
 
 ## Results
 
-`python3 -m bench.repair` and `python3 -m bench.many_ranges` time it.
+`python3 -m bench.repair` kills one of four nodes that hold 5,400 ranges of 3 KB, with and without 20 posts a second, which wait for the repair. It looks every 0.1 s, so the shortest times are rough.
+
+| Ranges a second, with the folders in memory; two runs in turns, on a busy machine | No posts | Posts |
+|---|---|---|
+| 0.9.0, with a patch that cuts such ranges | 79, 185 | 63, 119 |
+| Now | 3,600, 4,900 | 4,600, 4,800 |
+
+On a disk, 0.9.0 once had 1,135 and 487: it sleeps only when its copies end together, which is likelier the quicker they are. The next table has the reconciler by itself. Before is the commit 906d4024, "Time the repair of a lost node, with and without posts", whose repairer no longer sleeps.
+Each figure is the median and range of three runs in turns, on a quiet machine of 32 cores, where the three benchmarks ran side by side.
+
+| | Before | The reconciler |
+|---|---|---|
+| That repair on a disk, ranges a second | 1,242 (1,226 to 1,662) | 2,152 (2,006 to 2,275) |
+| The same under posts | 729 (545 to 802) | 1,618 (1,564 to 1,851) |
+| The leader's thread for a merge of one line at 40,000 ranges, ms (`bench.many_ranges`) | 28 (23 to 32) | 10 (9 to 10) |
+| And for a removal | 33 (25 to 39) | 15 (13 to 15) |
+| A mirror of 63,717 ranges among 1,000 simulated nodes, from a change of leader on, in simulated seconds (`simulate_scale 1000`) | 255 | 252 |
+
+Under posts the leader's thread was still busy for nearly all of that repair, with the waiting job's passes. Those went next, and in memory the thread then took 0.3 s for it. That change was not timed by itself on the quiet machine, nor were the further slots.
 
 ## Repairs
 
@@ -49,11 +67,11 @@ One of four machines was killed, with ranges of a few MB, on capped links. One r
 | The reconciler | 9.5, 8.8 | 5.9, 4.9 |
 | And with [fewer bytes on their way](bugs/other-tables-repair-stops-posts.md) | 9.6, 8.9 | 5.8, 4.9 |
 
-So large ranges were bound by links before, and still are. What is left there is that only a lost node's three or four partners can send.
+So repairs of large ranges reach 83 to 93% of the limit. They were bound by links before, and still are. What is left there is that only a lost node's three or four partners can send.
 
 ## What went wrong
 
-- **It is more code, not less:** about 550 lines more outside tests. The passes were the short way to know a table's health and its dead files, and the index that replaces them is 550 lines. The rest is about as long as what it replaced.
+- **It is more code, not less:** about 550 lines more outside tests. The passes were the short way to know a table's health and its dead files. `LiveRanges`, `KeptVersion` and `Reconcilers`, which replace them, have about that many.
 - A wrong guess: that waiting posts slow a repair by their own calls. It was the waiting job, which went over all ranges of its base at each turn of the leader, and each copy brings a turn. It now watches one range that has a single copy, and looks at all again when that is repaired.
 - Files that the guard had kept were forgotten, since nothing passes over them any more. They are now listed for the next sweep.
 - A move that had settled went on deleting the old copy when a job began. Now it is undone until the last moment.
@@ -68,5 +86,7 @@ Three copies work under the real leader in [the simulation](real-storage-in-simu
 3. Have owners send a delta to all holders. Now the reconciler sends the third copy afterwards, and has the whole range read for it at both ends.
 4. Give `CopySets` groups of three. A third copy now goes to any partner of the sender, and with two racks a range on three nodes never moves for balance.
 5. Show `Health::short_of_copies` in `ls`, and have `job wait --mirrored` wait for it. With too few machines such ranges stay queued, and nothing says why.
+
+An edit of the racks or a drain still grades every range anew, in one turn of the leader, and a new leader does so once. `TableManager` rests after a turn of over 50 ms for as long again.
 
 A node that is away for a reboot is one more term in `KeptVersion::needs_copy`. `hurry`, heirs, and `Base`'s leaving and coming holders can go once appends are no longer jobs.
