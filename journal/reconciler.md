@@ -89,4 +89,6 @@ Three copies work under the real leader in [the simulation](real-storage-in-simu
 
 An edit of the racks or a drain still grades every range anew, in one turn of the leader, and a new leader does so once. `TableManager` rests after a turn of over 50 ms for as long again.
 
+A new leader waits 1.5 s for its lost predecessor before it repairs, though that one has been silent for 4 s by then. Counting from the silence should let a merge commit that much sooner. It was not tried.
+
 A node that is away for a reboot is one more term in `KeptVersion::needs_copy`. `hurry`, heirs, and `Base`'s leaving and coming holders can go once appends are no longer jobs.
