@@ -72,6 +72,13 @@ The first cure gains nothing on real machines, and we do not know why. One guess
 
 At 100 Mbit/s among 12 nodes the window was already right. With 5 GB of CDX lines, 24 or 32 calls in place of 16 took 7.10 and 6.33 s against 6.17, and pieces of 16 or 8 KB took 6.17 and 6.29.
 
+With all of these changes, and the leader's early plan, 12 nodes at 100 Mbit/s and 6 GB took these times over the limit, in three turns. The aim of 1.15 is missed.
+
+| | 0.9.0 | Now |
+|---|---|---|
+| URLs | 1.42, 1.50, 1.77 | 1.39, 1.43, 1.66 |
+| CDX lines | 1.50, 1.50, 1.41 | 1.41, 1.41, 1.41 |
+
 ## What each change gained
 
 | Change | By itself |
