@@ -19,7 +19,7 @@ def bytes_read(pid):
         return int(counts.read().split()[1])
 
 
-def show(control):
+def show(control, restarts=False):
     for node in range(NODES):
         os.makedirs(f"in/n{node}")
     files = [url_file(f"in/n{node}/keys", "20M", node) for node in range(NODES - 1)]
@@ -38,7 +38,12 @@ def show(control):
     until(lambda: "goes on with the plan" in c.log(leader), "an early plan")
     time.sleep(1)
     if not control:
-        c.restart_gently(leader)
+        if restarts:
+            c.kill(*(name for name in c.pids() if name != LATE))
+            c.start_all()
+            need_luck(c.leader() != LATE, "the node that kept running leads")
+        else:
+            c.restart_gently(leader)
         time.sleep(2)
     mount.resume()
     assert client.wait(100) == 0 and c.digest("t") == digest_of(*files)
