@@ -161,6 +161,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [job-explain](job-explain.md) | Nodes keep a log of their links, cores and disks, and the client asks for it |
 | [full-size-rig](full-size-rig.md) | Slow cores and disks on one machine, checked against 64 real ones |
 | [real-storage-in-simulation](real-storage-in-simulation.md) | The real store and keepers under the simulated leader; which planted bugs that finds |
+| [checking-the-new-scheduler-and-reconciler](checking-the-new-scheduler-and-reconciler.md) | What a model that wrote none of it found, what it tried in vain, and its verdicts on the changed tests |
 | [fault-testing](fault-testing.md) | Faults strike real processes, and a separate checker judges what clients saw; the runs of each release |
 | [checking-the-new-night](checking-the-new-night.md) | The promises under faults, on packed runs, stages, tiers and bundles |
 | [checking-reads-and-appends](checking-reads-and-appends.md) | The promises under faults, on leased reads, appends, tokens and views |

@@ -101,3 +101,7 @@ Links now start 26 s sooner, and the dip is gone. That gives **0.88 of 0.9.0's t
 4. **The last 45 s** have emptying links. No range can be merged until the three slowest sorts end, and the leader held back the small ranges until second 150.
 
 The merges gained nothing. The leader's passes were not what they waited for at this size. The verdict takes 1.1 to 1.3 s to be stored, and the counts end 1.3 s later. In the small merge cores are full for two seconds with only 37% in the process, perhaps for dialling 500 peers.
+
+## The same changes, on 64 machines
+
+The questions: is the new exchange exact on real machines, which the run above left open, and what do disks of 150 MB/s cost it? 64 machines answer both.
