@@ -5,6 +5,7 @@ import random
 import pytest
 from cluster_fixture import Cluster
 from placed_input import check_answer, deal, place, random_bytes, report_of, sort_placed
+from sorted_keys import job_of
 
 NODES = 8
 PART_BYTES = 1 << 20
@@ -102,3 +103,16 @@ def test_more_jobs_than_run_at_once_all_finish(eight_nodes):
     for table, job in jobs.items():
         eight_nodes.run("job", "wait", job)
         check_answer(eight_nodes, table, report_of(eight_nodes, job), inputs[table])
+
+
+def test_keys_that_are_mostly_in_order_cross_the_network_once(eight_nodes):
+    rng = random.Random(2)
+    keys = [any_host(rng) + b"/folder" * 8 + b"/%x" % rng.getrandbits(80) for _ in range(330_000)]
+    strays = deal(keys[:10_000], NODES)
+    shares = [own + more for own, more in zip(in_stretches(sorted(keys[10_000:])), strays)]
+    job = job_of(eight_nodes.run("submit", "home", "--local", place(eight_nodes, "home", shares)))
+    eight_nodes.run("job", "wait", job, "--mirrored")
+    report = report_of(eight_nodes, job)
+    check_answer(eight_nodes, "home", report, keys)
+    sent = report["bytes"]
+    assert sent["sort"] + sent["replication"] < sent["mirror"] / 2, sent

@@ -29,7 +29,11 @@ void JobMachine::advance() {
   const int64_t now_ms = job_.now_ms();
   if (job_.plan && !restorer_ && job_.record.spec().input_kind() == pb::INPUT_BACKUP)
     restorer_.emplace(job_, *job_.plan);
-  if (job_.plan && !restorer_ && !scheduler_) scheduler_.emplace(job_, *job_.plan);
+  if (job_.plan && !restorer_ && !scheduler_) {
+    scheduler_.emplace(job_, *job_.plan);
+    for (NodeId node = 0; node < job_.nodes() && !job_.inherited; ++node)
+      sent_at_plan_.push_back(job_.world.nodes[node].sent_bytes);
+  }
   if (scheduler_ && !job_.pieces.empty()) scheduler_->split_ranges();
   job_.picker.update();
   job_.picker.distrust_absent_nodes();
@@ -75,24 +79,37 @@ void JobMachine::watch_nodes() {
   if (!job_.crashed.empty()) job_.budget.lift();
 }
 
+// Open ranges are priced as if they had all of their slices, but a slow node has sent few. It is taken to
+// have received as much, and as much again is allowed for until it has been told.
+uint64_t JobMachine::most_moved_bytes(const std::set<NodeId>& slow) const {
+  uint64_t bytes = 0;
+  for (const NodeId node : slow) {
+    const uint64_t sent_bytes = job_.world.nodes[node].sent_bytes;
+    if (node >= sent_at_plan_.size() || sent_bytes < sent_at_plan_[node]) return UINT64_MAX;
+    bytes += 4 * (sent_bytes - sent_at_plan_[node]);
+  }
+  return bytes;
+}
+
 // The bound comes before speed: an origin is waited for until the budget can pay for what would be thrown
 // away, and for the sources that take its place. A straggler may be lost next, with its ranges. Each new
 // source costs a slice of every range, so rather than stand still, the job has fewer nodes stand in.
 JobMachine::Way JobMachine::way_without(const std::set<NodeId>& origins, size_t new_splits,
                                         bool replaceable) {
   const Ids lost = scheduler_->lost_ranges(origins);
-  Ids unfinished = scheduler_->open_ranges(origins);
-  unfinished.insert(unfinished.end(), lost.begin(), lost.end());
+  const Ids stopped = scheduler_->open_ranges(origins);
   const double share = static_cast<double>(new_splits) / static_cast<double>(sourcing_.splits());
   const bool are_only_slow = std::ranges::all_of(
       origins, [&](NodeId node) { return job_.world.up(node) && !job_.world.nodes[node].disk_hangs; });
+  const uint64_t most_bytes = are_only_slow ? most_moved_bytes(origins) : UINT64_MAX;
   // Fewer would be little quicker than the nodes that they stand in for.
   const size_t least_sources = are_only_slow ? 2 * origins.size() : 1;
   for (size_t sources = replaceable ? std::min(new_splits, job_.nodes() - 1) : 0;; sources /= 2) {
     const bool may_drop = job_.follows_sources() && (replaceable || new_splits == 0);
-    const Way way = may_drop && job_.budget.can_drop(share, unfinished, sources) ? Way::kDropSlices
-                    : job_.budget.can_restart(lost, sources, replaceable)        ? Way::kRestart
-                                                                                 : Way::kWait;
+    const Way way = may_drop && job_.budget.can_drop(share, stopped, most_bytes, lost, sources)
+                        ? Way::kDropSlices
+                    : job_.budget.can_restart(lost, sources, replaceable) ? Way::kRestart
+                                                                          : Way::kWait;
     if (way != Way::kWait && sources > 0) sourcing_.set_most_stand_ins(sources);
     if (way != Way::kWait) return way;
     if (job_.record.spec().input_kind() != pb::INPUT_SHARED || sources / 2 < least_sources) {

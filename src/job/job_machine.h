@@ -59,6 +59,7 @@ class JobMachine {
   // What the budget allows the open attempts, if the job does without some origins.
   enum class Way : uint8_t { kWait, kDropSlices, kRestart };
   Way way_without(const std::set<NodeId>& origins, size_t new_splits, bool replaceable);
+  uint64_t most_moved_bytes(const std::set<NodeId>& slow) const;
   void replace_slow_origins();
   void replace_full_origin();
   std::vector<NodeId> nodes_behind() const;
@@ -78,7 +79,8 @@ class JobMachine {
   };
   std::map<NodeId, Absence> absences_;
   std::set<NodeId> needed_hung_;
-  size_t full_origins_ = 0;  // that have been replaced
+  std::vector<uint64_t> sent_at_plan_;  // by node, if this leader has seen all of the exchange
+  size_t full_origins_ = 0;             // that have been replaced
   double share_done_ = -1;
   int64_t progressed_ms_ = 0;  // when that last changed
   uint64_t seen_version_ = 0;

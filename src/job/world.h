@@ -38,6 +38,7 @@ struct NodeView {
   double bytes_per_ms = 0;  // that it has lately sent for jobs
   bool is_behind = false;   // many owners are waiting for its slices
   int64_t lost_ms = 0;      // what its slowness has cost them since they began to
+  uint64_t sent_bytes = 0;  // for jobs, since it started
   bool overdue = false;     // it has missed some heartbeats
   bool erratic = false;     // it has done so lately, and was heard again
   uint32_t oldest_check_age_s = 0;

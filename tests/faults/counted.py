@@ -39,6 +39,13 @@ def slow_link(bed: Testbed, node: Node) -> None:
     bed.network.cap(node.machine, 1)
 
 
+def several_slow_links(bed: Testbed, node: Node) -> None:
+    others = [other for other in bed.nodes if other.machine not in (node.machine, bed.leader().machine)]
+    slow_link(bed, node)
+    slow_link(bed, others[0])
+    bed.network.cap(others[-1].machine, 2)
+
+
 def garbled_wire(bed: Testbed, node: Node) -> None:
     with strike(bed, garble_wire, node, Random(0)):
         time.sleep(15)
@@ -88,3 +95,4 @@ CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_
 }
 CASES["no_crash_garbled_wire_wide"] = held_up(garbled_wire, "stub", 48)
 CASES["no_crash_garbled_wire_local"] = held_up(garbled_wire, "stub", 32, "local")
+CASES["no_crash_several_slow_links_wide"] = held_up(several_slow_links, "stub", 32)

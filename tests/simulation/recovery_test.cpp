@@ -24,7 +24,10 @@ class Recovery : public testing::Test {
   void start(pb::InputKind kind) {
     const uint64_t splits =
         kind == pb::INPUT_DATASET ? dataset_.chunks_size() : kNodes * (kind == pb::INPUT_SHARED ? 64 : 1);
-    nodes_.set_input(kSimulatedJob, even_input(ranges_, splits, credit_bytes_per_split_));
+    SimulatedInput input =
+        even_input(ranges_, splits * (is_long_ ? kMostStages : 1), credit_bytes_per_split_);
+    input.is_long = is_long_;
+    nodes_.set_input(kSimulatedJob, std::move(input));
     if (kind == pb::INPUT_DATASET) add_dataset(cluster_, spec_.input(), dataset_);
     spec_.set_input_kind(kind);
     elect();
@@ -120,6 +123,7 @@ class Recovery : public testing::Test {
   pb::Dataset dataset_;
   uint32_t ranges_ = kRanges;
   uint64_t range_bytes_ = kSplitBytes;
+  bool is_long_ = false;  // for local input
   uint64_t credit_bytes_per_split_ = 0;
   std::vector<NodeCommand> commands_;
   int64_t started_ms_ = 0;
@@ -230,6 +234,46 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
   run_to_commit();
   EXPECT_GT(commands(pb::Request::kSortSplits), 0U);
   EXPECT_TRUE(crashed_.empty());
+}
+
+TEST_F(Recovery, SeveralStragglersAreAllReplacedAndOpenRangesGoOn) {
+  start(pb::INPUT_SHARED);
+  run_to_share(0.3);
+  for (const NodeId node : {2, 3, 5}) nodes_.alter(node).slow = true;
+  run_until([&] { return machine().scheduler()->share_done() > 0.7; });
+  run_until([&] { return machine().source_set().has_value(); });
+  for (const uint64_t source : machine().sources()) EXPECT_FALSE(nodes_[origin_of(source)].slow);
+  run_to_commit();
+  for (const NodeCommand& one : commands_) EXPECT_TRUE(one.request.cancel().needing().empty());
+  EXPECT_TRUE(crashed_.empty());
+}
+
+TEST_F(Recovery, RangesBeginBeforeALateReaderHasReadAndItOwnsNoneUntilItHasSorted) {
+  nodes_.set_costs({kSplitBytes, 100, 1000, 100, 600, 600});
+  is_long_ = true;
+  credit_bytes_per_split_ = 1 << 30;
+  nodes_.alter(3).slowness = 10;
+  start(pb::INPUT_LOCAL);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  EXPECT_FALSE(machine().source_set().has_value());
+  run_until([&] { return machine().source_set().has_value(); });
+  EXPECT_EQ(machine().scheduler()->share_done(), 0);
+  run_for(4000);
+  EXPECT_GT(machine().scheduler()->share_done(), 0);
+  for (const NodeCommand& one : commands_) EXPECT_FALSE(one.request.has_run_range() && one.node == 3);
+  run_to_commit();
+}
+
+TEST_F(Recovery, FinishedRangesAreMirroredWhileTheLinksWaitAndAFailedCopyCostsNothing) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.5);
+  EXPECT_EQ(commands(pb::Request::kCopyFile), 0U);
+  nodes_.alter(3).slowness = 20;
+  run_until([&] { return committed_ || commands(pb::Request::kCopyFile) > 0; });
+  ASSERT_FALSE(committed_);
+  EXPECT_EQ(commands_.back().counter, Counter::kMirror);
+  nodes_.alter(commands_.back().node).tasks_to_fail = 1;
+  run_to_commit();
 }
 
 TEST_F(Recovery, ASlowOriginIsNamedEvenIfNothingCanReplaceIt) {

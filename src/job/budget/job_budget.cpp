@@ -355,9 +355,11 @@ bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_over
   return can_waste(is_by_audit ? open_bytes() / 3 * 2 : open_bytes(), lost, new_sources, may_overdraw);
 }
 
-bool JobBudget::can_drop(double share, const Ids& lost, uint64_t new_sources) const {
-  return can_waste(static_cast<uint64_t>(share * static_cast<double>(open_bytes())), lost, new_sources,
-                   false);
+bool JobBudget::can_drop(double share, const Ids& stopped, uint64_t most_bytes, const Ids& lost,
+                         uint64_t new_sources) const {
+  auto bytes = static_cast<uint64_t>(share * static_cast<double>(open_bytes()));
+  for (const uint64_t range : stopped) bytes += usual_bytes(static_cast<uint32_t>(range));
+  return can_waste(std::min(bytes, most_bytes), lost, new_sources, false);
 }
 
 bool JobBudget::can_waste(uint64_t waste_bytes, const Ids& lost, uint64_t new_sources,

@@ -82,8 +82,10 @@ class JobBudget {
   // Whether the job is likely to finish if all open attempts are stopped, the `lost` ranges are done again,
   // and that many sources replace one. The surplus must cover that, unless `may_overdraw`.
   bool can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const;
-  // The same if they go on, and drop only that share of their slices.
-  bool can_drop(double share, const Ids& lost, uint64_t new_sources) const;
+  // The same if they go on and drop only that share of their slices, and those at the `stopped` ranges end.
+  // Together they have cost `most_bytes` at most.
+  bool can_drop(double share, const Ids& stopped, uint64_t most_bytes, const Ids& lost,
+                uint64_t new_sources) const;
   // Estimates of what an attempt costs, and of what it would with whole keys.
   uint64_t usual_bytes(uint32_t range) const;
   uint64_t slices(uint32_t range) const { return static_cast<uint64_t>(ranges_.at(range).slices); }

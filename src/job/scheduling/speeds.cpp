@@ -35,6 +35,7 @@ void Speeds::hear(NodeId node, const pb::Heartbeat& heartbeat, int64_t now_ms) {
     if (const auto at = static_cast<int>(index_of(counter)); at < heartbeat.sent_size())
       gauge.latest.sent_bytes += heartbeat.sent(at);
   }
+  world_.nodes[node].sent_bytes = gauge.latest.sent_bytes;
   if (gauge.judged.at_ms == 0 || gauge.judged.incarnation != gauge.latest.incarnation ||
       gauge.judged.sent_bytes > gauge.latest.sent_bytes)
     gauge.judged = gauge.latest;
