@@ -32,7 +32,7 @@ from .rig.workload import Workload, deal_shards
 Figures = dict[str, Any]
 LIMIT_S = 1800
 MIRROR_MODES = ("never", "after-commit", "before-commit")
-RACKS = {"lose-rack": 4, "in-order-sites": 2}
+RACKS = {"lose-rack": 4, "lose-rack-dataset": 4, "in-order-sites": 2}
 REPORTED = ("ranges", "ranges_kept", "races", "parts", "crash_free", "bytes", "repeated_bytes")
 
 
@@ -76,11 +76,14 @@ class Case:
     job: str = ""
     start_s: float = 0
 
-    def submit(self, mirror: str = "after-commit", local: bool = False) -> None:
-        self.start_s = time.monotonic()
+    def submit(self, mirror: str = "after-commit", local: bool = False, dataset: bool = False) -> None:
         workload = self.product.workload
         words: list[str | Path]
         words = ["--local", workload.folder / "{node}/*"] if local else ["--shared", workload.source / "*"]
+        if dataset:
+            run(self.product.command("load", "input", *words))
+            words = ["--dataset", "input"]
+        self.start_s = time.monotonic()
         words += ["--mirror", mirror, "--detach"]
         self.job = run(self.product.command("submit", TABLE, *words)).strip()
 
@@ -380,13 +383,13 @@ def _early_restart(case: Case) -> None:
     case.figures["limit_s"] += 5
 
 
-def _lose_rack(case: Case) -> None:
+def _lose_rack(dataset: bool, case: Case) -> None:
     """One of four named racks is cut off halfway."""
     status = case.product.ask("cluster", "status", "--json")
     racks = [node["rack"] for node in status["nodes"]]
     leader = next(node for node in status["nodes"] if node["name"] == status["leader"])
     lost = max(set(racks) - {leader["rack"]})
-    case.submit()
+    case.submit(local=dataset, dataset=dataset)
     case.wait_for_share(0.5)
     for index, rack in enumerate(racks):
         if rack == lost:
@@ -521,7 +524,8 @@ CASES: dict[str, Callable[[Case], None]] = {
     "slow-core-local": partial(_slow_core, True, 0),
     "slow-core-and-links": partial(_slow_core, False, 2),
     "early-restart": _early_restart,
-    "lose-rack": _lose_rack,
+    "lose-rack": partial(_lose_rack, False),
+    "lose-rack-dataset": partial(_lose_rack, True),
     "in-order": _in_order,
     "in-order-sites": _in_order,
     "cold-paths": _cold_paths,
