@@ -32,6 +32,7 @@ Two other signs are left. A late reader gets [no ranges until it has sorted](pla
 |---|---|---|
 | Five links at half speed were not seen, and then seemed to be at 75% | Calls to them filled the owners' windows, so the sound nodes never showed their speed | Owners [go on with the origins that answer](gathering-slices.md). The five then measured 53 to 58% |
 | Two sound nodes were replaced in a job of few, large ranges | Two bad seconds on a thin link | Slowness must have cost 2.5 s |
+| With two slow links, 70 MB were sent again, and the job took 43.3 s | Open ranges were priced as if they had all slices of the slow origins, so keeping them seemed too dear | They are priced by what those have sent: 1 to 2 MB, and 37 s |
 | A node at a third of a core kept getting ranges | Its rate was near 75% of the usual, where speeds count as equal | Being behind is enough |
 
 ## Figures
@@ -44,18 +45,19 @@ It leaves out work that a loss forces, so it is too low for the lost racks. The 
 | | Limit | 0.9.0 | The measure alone | With kept slices |
 |---|---|---|---|---|
 | No fault | 24 | 33.6 | | 32.2 |
-| Two links are ten times slower | 27 | 96.9 | 52.4 | 39.8, 43.3 |
+| Two links are ten times slower | 27 | 96.9 | 52.4 | 36.9, 37.7 |
 | Three | 29 | 379 | | 42.9 |
 | Five are half as fast | 28 | 54.2 | 55.1 | 43.6 |
 | Two are slow, then recover, and two others slow down | 27 | 263 | | 46.5, 48.9, 50.9, 72.9 |
 | Two slow links and a slow core | 27 | | | 40.2 |
 | A node with its own files restarts early, after 5 s | 28 | 36.7 | | 36.1 |
 | A rack of four is lost halfway | 29 | 51.3 | | 50.9 |
+| The same under a dataset | 29 | | | 62.3 |
 | One node runs a twentieth of the time, at 25 Mbit/s; on its own files | 9.5 | | | 15.7; 24.2 |
 | 0.6 GB of short prefixes and random tails: one link is ten times slower | 22 | | | 39.6 |
 | The same, and a rack is lost halfway | 26 | | | 58.8 |
 
-The run of 72.9 s had 30 races, and its logs were not kept. A slow disk, and a rack that is lost under a dataset, have not been timed.
+The run of 72.9 s had 30 races, and its logs were not kept. A slow disk has not been timed. Only the two slow links and the dataset have run since slow origins are priced by what they have sent.
 
 ## Keys that lie together stay there
 
