@@ -27,7 +27,7 @@ Input that is in order waits for all of its sources as before, and so do keys th
 | Plan again from the start | Weighed on paper. It wastes all that was fetched, and that early the budget can seldom show that it could pay |
 | **Sample the late sources, and split the ranges that they alone would fill** | Kept. The largest range then had 1.4 times the mean |
 
-No segment exists until the set is final, so ranges can still be numbered anew. Other attempts go on, and find their new numbers by their bounds. The job's stored report says whether the check is still due, so a new leader makes it, but only if its node has the plan's model.
+No segment exists until the set is final, so ranges can still be numbered anew. Other attempts go on, and find their new numbers by their bounds. The job's stored report says whether the check is still due, so a new leader makes it. If its node lacks the plan's model, it asks an origin for it.
 A range needs 20 late samples to be split, since chance gives some of thousands of ranges several times their share of fewer.
 
 ## What each step gained

@@ -2,6 +2,7 @@
 
 #include "exchange/planning/heavy_ranges.h"
 #include "job/planning/sizing.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 
@@ -17,14 +18,42 @@ void PlanCheck::begin(const SourceSet& source_set) {
   Ids late;
   std::ranges::set_difference(source_set.sources, to_ids(job_.report.early_plan().sampled_sources()),
                               std::back_inserter(late));
+  const pb::TakeSample take = size_job(source_set, job_.shape(), job_.record.spec().optimize_cpu()).sampling;
+  if (late.empty() || shared_) return sample(late, take);
+  fetch_plan([=, this] { sample(late, take); });
+}
+
+// From an origin that it was made of. Such sources were nearly always sorted under the leader that made it.
+void PlanCheck::fetch_plan(const std::function<void()>& then) {
+  constexpr uint64_t kMostModelBytes = 512 << 10;
+  Ids sources = to_ids(job_.report.early_plan().sampled_sources());
+  std::erase_if(sources, [&](uint64_t source) {
+    const NodeId origin = origin_of(source);
+    return origin == job_.leader || !job_.world.up(origin) || job_.world.has_restarted(origin, job_.record);
+  });
+  if (sources.empty() || !job_.plan ||
+      !job_.budget.can_stake(kMostModelBytes + job_.plan->splitters().size()))
+    return then();
   pb::Request request;
-  pb::TakeSample& take = *request.mutable_take_sample() =
-      size_job(source_set, job_.shape(), job_.record.spec().optimize_cpu()).sampling;
+  request.mutable_get_plan()->set_epoch(first_plan_epoch(epoch_of(sources.back())));
+  job_.call(origin_of(sources.back()), request, silence_limit_ms(job_.nodes()),
+            [=, this](const Reply& reply) {
+              job_.budget.charge(reply.body.size() + PlanBudget::kTaskBytes);
+              auto shared = reply.error ? pb::SharedPlan() : parse<pb::SharedPlan>(reply.body);
+              if (!reply.error && job_.plan && shared.splitters() == job_.plan->splitters())
+                shared_ = std::move(shared);
+              then();
+            });
+}
+
+void PlanCheck::sample(const Ids& late, pb::TakeSample take) {
   if (late.empty() || !shared_ || !job_.budget.can_stake(late.size() * take.max_bytes()))
     return void(late_.emplace());
   job_.budget.charge(late.size() * take.max_bytes());
   *take.mutable_sources() = to_id_set(late);
   take.clear_proof_ms();
+  pb::Request request;
+  *request.mutable_take_sample() = std::move(take);
   job_.call(job_.leader, request, 0, [this](const Reply& reply) {
     if (reply.error) job_.context.host.log("planning_degraded", "{}", reply.error->what());
     late_.emplace(reply.error ? "" : parse<pb::Sample>(reply.body).keys());

@@ -12,7 +12,7 @@ constexpr uint64_t first_plan_epoch(uint64_t leader_epoch) { return 2 * leader_e
 // A failed call or a lack of bytes leaves the plan as it is, which costs only balance.
 class PlanCheck {
  public:
-  // Open attempts have slices that are packed by the model of `shared`, so nothing is split without it.
+  // Open attempts have slices that are packed by the model of `shared`, so if it is not given, it is fetched.
   PlanCheck(RunningJob& job, std::optional<pb::SharedPlan> shared);
 
   // Does nothing if it has begun already.
@@ -21,6 +21,8 @@ class PlanCheck {
   bool advance();
 
  private:
+  void fetch_plan(const std::function<void()>& then);
+  void sample(const Ids& late, pb::TakeSample take);
   bool split(const KeyList& late);
 
   RunningJob& job_;
