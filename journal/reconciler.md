@@ -92,3 +92,10 @@ An edit of the racks or a drain still grades every range anew, in one turn of th
 A new leader waits 1.5 s for its lost predecessor before it repairs, though that one has been silent for 4 s by then. Counting from the silence should let a merge commit that much sooner. It was not tried.
 
 A node that is away for a reboot is one more term in `KeptVersion::needs_copy`. `hurry`, heirs, and `Base`'s leaving and coming holders can go once appends are no longer jobs.
+
+## A load and the reconciler undid each other
+
+`reload-waits-for-crawling-disk` failed once in CI, and then in 1 of 32 runs, where 0.9.0 failed in none of 32. The first guesses were a stuck inventory and a wrong target for the copy. A trace, with the cores overloaded, showed it in 5 of 120.
+
+A load has a chunk copied to a third node when a holder's disk crawls. The reconciler saw a surplus, had the two old copies checked, and deleted the new one. The load's own check of the slow disk was still running, so it copied the chunk again, every 2 s.
+Now a dataset is not tidied while a load is having its copies checked.

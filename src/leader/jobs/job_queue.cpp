@@ -181,8 +181,11 @@ TableManager::Jobs JobQueue::jobs_in_use() const {
   TableManager::Jobs jobs{.open = loading_};
   jobs.open.insert(last_counts_.jobs().begin(), last_counts_.jobs().end());
   for (const uint64_t load : loading_) {
-    if (const uint64_t base = context_.records.job(load).offered_base(); base != 0)
-      std::ranges::copy(context_.records.loads_in(base), std::inserter(jobs.read, jobs.read.end()));
+    const uint64_t base = context_.records.job(load).offered_base();
+    for (const uint64_t earlier : base == 0 ? Ids() : context_.records.loads_in(base)) {
+      jobs.read.insert(earlier);
+      if (load_checks_.contains(load)) jobs.checked.insert(earlier);
+    }
   }
   for (const Open& open : open_) {
     jobs.open.insert(open.job);

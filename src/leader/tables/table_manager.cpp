@@ -350,6 +350,8 @@ uint64_t TableManager::keys_of(const pb::Table& table) {
 void TableManager::tidy(Kept& entry) {
   const uint64_t job = entry.version.job();
   if (entry.version.effort == Effort::kNone || entry.version.copying > 0) return;
+  // What looks like surplus may be the copy that a load has made in place of one on a crawling disk.
+  if (jobs_.checked.contains(job)) return;
   const std::vector<PlacedFile> garbage = entry.version.table().take_garbage(entry.version);
   remove(job, garbage);
   name_lost_files(entry);

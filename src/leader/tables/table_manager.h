@@ -24,6 +24,7 @@ class TableManager {
     std::set<uint64_t> open;     // not ended, or not yet reported
     std::set<uint64_t> read;     // the datasets and versions that those read
     std::set<uint64_t> updated;  // the versions that they update in place
+    std::set<uint64_t> checked;  // the datasets whose copies a load is having checked before its commit
     bool running = false;
     bool operator==(const Jobs&) const = default;
   };
