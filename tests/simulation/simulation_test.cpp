@@ -1,4 +1,6 @@
 // Seeded schedules of faults in one job, under the real leader.
+#include <gtest/gtest-spi.h>
+
 #include "job/budget/tally.h"
 #include "simulation/even_job.h"
 #include "simulation/faults.h"
@@ -220,6 +222,12 @@ TEST_P(FaultSchedules, KeysThatLeaveNothingOverCostNeitherTheJobNorTheBound) {
 
 TEST_P(FaultSchedules, StagesAndOpenSourcesCostNeitherAnAnswerNorTheBound) {
   for (const Kind kind : {Kind::kKills, Kind::kLittleOver, Kind::kNothingOver}) run_schedules(kind, true);
+}
+
+// It replaces a silent node, and then loses another's attempts.
+TEST(KnownIssue, AJobThatTheBoundCannotPayTwiceForStillCommits) {
+  static Coverage coverage;
+  EXPECT_FATAL_FAILURE(Schedule(6296, coverage, Kind::kNothingOver, true).run(), "cannot pay");
 }
 
 TEST_P(FaultSchedules, NoScheduleOfFaultsCostsAnAnswer) {
