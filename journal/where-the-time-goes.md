@@ -105,3 +105,23 @@ The merges gained nothing. The leader's passes were not what they waited for at 
 ## The same changes, on 64 machines
 
 The questions: is the new exchange exact on real machines, which the run above left open, and what do disks of 150 MB/s cost it? 64 machines answer both.
+
+Single runs of 9bde6bef and 0.9.0 on the same machines, with 6 GB each, in the order of the columns. The first was read back after its merges: order, count, digest and D were right. The others were not read back.
+
+| Seconds | Now | 0.9.0 | Now, with disks of 150 MB/s | Now, again |
+|---|---|---|---|---|
+| To commit; the links' limit is 99 | **156.5** | **158.8** | 175.6 | **150.2** |
+| Until mirrored; the limit is 194 | 277 | 304 | | |
+| A core was busy for; a median process's CPU | 120; 91 | 120; 86 | 132; 102 | 116; 88 |
+| Input read: half of the machines / 90% / the last | 19 / 24 / 41 | 13.5 / 16 / 21, by the disks' counters | 43 / 44 / 45 | 15 / 21 / 31 |
+| The plan is out | 23 | 23 | 45 | 19 |
+| Sorted | 84 / 96 / 109 | 90 / 99 / 118 | 125 / 133 / 139 | 79 / 94 / 111 |
+| Ranges done | 155 / 156 / 156 | 155 / 157 / 159 | 174 / 175 / 176 | 149 / 149 / 150 |
+| Up to the 90%: computing; sending; both | 7%; 26%; 56% | 9%; 35%; 45% | 2%; 18%; 53% | 10%; 27%; 56% |
+| On disk; waiting | 7%; 5% | 2%; 9% | 23%; 4% | 2%; 5% |
+| A merge of 0.1%; of 2%, until its client returns | 3.6; 18.1 | 5.5; 19.3 | | |
+
+**At this width the commit gains only 1 to 5%.** 0.9.0 met no slow reader in its run, and so had little waiting to remove, while both new runs with fast disks met one and did not wait for it. The long tail is now a second.
+Links still carry 77 Mbit/s for 130 s, with up to 39% of the core idle, and nothing for the first 20. So the next gains are in long streams and in stages. The process takes 2 to 5% more CPU than in 0.9.0.
+
+Slow disks cost 1.12 and 1.17 times the two runs with fast ones. Reading the input is all of that. Packed spills wrote 6.0 GiB in place of 7.9, for 12 s more CPU.
